@@ -2,6 +2,7 @@ package dagkv
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
@@ -33,6 +34,8 @@ var (
 	ErrNotRelay = errors.New("only a relay knows the whole fleet, and this node is a tablet")
 	// ErrBusy is a call that the node refused or ended to stay within its memory budget, or because other writes changed its key. It can be repeated.
 	ErrBusy = errors.New("node is busy")
+	// ErrStaleTicket is an ErrBusy for an HTTP write that would supersede a version newer than its Ticket, and is not saved.
+	ErrStaleTicket = fmt.Errorf("%w: the ticket is stale", ErrBusy)
 	// ErrClosed is a call on a closed node.
 	ErrClosed = errors.New("node is closed")
 	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data, or Open on one that holds another program's.

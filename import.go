@@ -30,11 +30,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	if err := n.useData(ctx, func() error { return nil }); err != nil {
 		return 0, err
 	}
-	guard, err := n.newRaceGuard(ctx, 0)
-	if err != nil {
-		return 0, err
-	}
-	im := &importer{node: n, batchSize: batchSize, raceGuard: guard, indexes: make(map[string]int)}
+	im := &importer{node: n, batchSize: batchSize, raceGuard: n.newRaceGuard(ctx), indexes: make(map[string]int)}
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			err = im.add(ctx, operation)
@@ -43,7 +39,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 			break
 		}
 	}
-	im.endBatch()
+	im.endBatch(ctx)
 	// A failed commit concerns an earlier operation than a failure of the input.
 	err = cmp.Or(im.commit(ctx), im.wait(), err)
 	return im.saved, err
@@ -84,7 +80,7 @@ func (im *importer) add(ctx context.Context, operation Operation) error {
 	}
 	size := len(operation.Key) + len(operation.Value)
 	if im.batchCount == im.batchSize || im.batchBytes+size > MaxBatchBytes {
-		if im.endBatch(); im.groupBytes >= importGroupBytes || im.groupCount >= importGroupOperations {
+		if im.endBatch(ctx); im.groupBytes >= importGroupBytes || im.groupCount >= importGroupOperations {
 			if err := im.commit(ctx); err != nil {
 				return err
 			}
@@ -101,11 +97,11 @@ func (im *importer) add(ctx context.Context, operation Operation) error {
 	return nil
 }
 
-func (im *importer) endBatch() {
+func (im *importer) endBatch(ctx context.Context) {
 	if im.batchCount == 0 {
 		return
 	}
-	write := im.node.makeWrite(im.batch)
+	write := im.node.makeWrite(im.batch, getWriteTime(ctx))
 	write.AllowsRepeats = true
 	im.writes, im.counts = append(im.writes, write), append(im.counts, im.batchCount)
 	im.keys = appendLimitedKeys(im.keys, im.batch)

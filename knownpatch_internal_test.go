@@ -29,7 +29,7 @@ func TestKnownFaultGuardTakesAnIdenticalPutForAPatch(t *testing.T) {
 		value := []byte(`{"status":"open"}`)
 		first := &store.Write{Now: startTime, Operations: []store.Operation{{Key: []byte(key), Value: value}}}
 		requireNoError(s.Write(first))
-		finder := putFinder{guard: s.NewRaceGuard(startTime, time.Second), queue: new(patchQueue)}
+		finder := putFinder{guard: store.NewRaceGuard(s.View().End, startTime.Add(time.Second)), queue: new(patchQueue)}
 		var stamped document.Document
 		patch, err := document.ParsePatch([]byte(`{"note":"newer"}`), nil)
 		requireNoError(errors.Join(err, stamped.Parse(value, first.Version.Time)))

@@ -53,7 +53,7 @@ type patchBatch struct {
 
 // writePatches writes a valid batch that has at least one patch.
 func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation, commitTime time.Time) (*store.Write, error) {
-	batch := &patchBatch{node: n, operations: operations, startTime: time.Now(), putFinder: putFinder{guard: guard, queue: &n.patchQueue}}
+	batch := &patchBatch{node: n, operations: operations, startTime: getWriteTime(ctx), putFinder: putFinder{guard: guard, queue: &n.patchQueue}}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	n.waitForCommitTime(ctx, commitTime)
@@ -91,8 +91,7 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 }
 
 func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
-	write := b.node.makeWrite(b.operations)
-	write.Now = b.startTime
+	write := b.node.makeWrite(b.operations, b.startTime)
 	var merged document.Document
 	batchBytes, patchedBytes := 0, 0
 	for i := range b.operations {

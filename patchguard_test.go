@@ -9,7 +9,6 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 func TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps(t *testing.T) {
@@ -59,7 +58,7 @@ func TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps(t *testing.T) {
 				if waitForConvergence(t, node, peer); isPruned {
 					requireNoError(t, node.PruneLog())
 				}
-				ctx := delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+				ctx := delayingContext{newRemoteContext(t, node), sync.OnceFunc(func() {
 					time.Sleep(time.Second) // This is the grace period of a write.
 					for _, writeNewer := range test.newerWrites {
 						writeNewer(t, peer)
@@ -87,7 +86,7 @@ func TestDelayedRemotePatchFindsAPutBehindAnEarlierPatch(t *testing.T) {
 		requireNoError(t, err)
 		putValue(t, peer, "a", string(bytes.Replace(record.Value, []byte("open"), []byte("newer"), 1)))
 	})}
-	ctx := delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+	ctx := delayingContext{newRemoteContext(t, node), sync.OnceFunc(func() {
 		_, err := peer.Apply(earlierContext, []dagkv.Operation{{Key: "a", Patch: []byte(`{"note":"earlier"}`)}})
 		requireNoError(t, err)
 		waitForConvergence(t, node, peer)

@@ -8,14 +8,12 @@ import (
 
 // ApplyAt writes operations, which have no patches, with the clock at now.
 func (n *Node) ApplyAt(operations []Operation, now time.Time) error {
-	write := n.makeWrite(operations)
-	write.Now = now
-	return n.store.Write(write)
+	return n.store.Write(n.makeWrite(operations, now))
 }
 
 // PurgeTombstones writes one block of purges, whatever the role of the node and the age of the tombstones.
 func (n *Node) PurgeTombstones() (err error) {
-	write := n.makeWrite(nil)
+	write := n.makeWrite(nil, time.Now())
 	if write.Operations, _, err = n.store.FindPurges(nil, n.store.View().End); err != nil || len(write.Operations) == 0 {
 		return err
 	}

@@ -10,19 +10,38 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// writeGracePeriod lets concurrent puts of one key succeed. An import has none, since its buffered input outlasts its client without any stall.
-const writeGracePeriod = time.Second
+// Ticket is a point in a node's merge order and clock. An HTTP write that carries it supersedes no later version.
+// A caller in this process needs none, since the node sees the end of its context before each commit.
+type Ticket = remotecall.Ticket
 
-// newRaceGuard returns nil for a caller in this process, whose ctx reports its timeout exactly.
-func (n *Node) newRaceGuard(ctx context.Context, gracePeriod time.Duration) (guard *store.RaceGuard, err error) {
-	if remotecall.IsMarked(ctx) {
-		now := time.Now()
-		err = n.useStore(func() error {
-			guard = n.store.NewRaceGuard(now, gracePeriod)
-			return nil
-		})
+// IssueTicket returns the present point. It works in every state, and the node keeps no record of it.
+func (n *Node) IssueTicket() Ticket {
+	run := n.getRun()
+	return Ticket{RunID: run.id, Position: run.store.View().End, Time: time.Now()}
+}
+
+// newRaceGuard returns nil for a caller in this process.
+func (n *Node) newRaceGuard(ctx context.Context) *store.RaceGuard {
+	start, isRemote := remotecall.GetStart(ctx)
+	if !isRemote {
+		return nil
 	}
-	return guard, err
+	if start.RunID != n.getRun().id {
+		start.Position = 0 // Any version may have merged after a ticket of another node, or from before a restart or a rebuild.
+	}
+	if !start.HasGracePeriod {
+		return store.NewRaceGuard(start.Position, store.EarliestVersionTime)
+	}
+	return store.NewRaceGuard(start.Position, getWriteTime(ctx).Add(start.GracePeriod))
+}
+
+// getWriteTime dates a remote write at its ticket, so that no delay lets it win against a later write that has not replicated here.
+func getWriteTime(ctx context.Context) time.Time {
+	now := time.Now()
+	if start, isRemote := remotecall.GetStart(ctx); isRemote && start.Time.Before(now) {
+		return start.Time
+	}
+	return now
 }
 
 // writeToStore saves none of writes if ctx ends before their commit starts. The caller is within useData.
@@ -32,8 +51,12 @@ func (n *Node) writeToStore(ctx context.Context, guard *store.RaceGuard, writes 
 		write.RaceGuard = guard
 	}
 	err := n.store.Write(writes...)
-	if errors.Is(err, store.ErrNewerVersion) {
-		return fmt.Errorf("%w: %w; repeat the operation to overwrite it", ErrBusy, err)
+	if !errors.Is(err, store.ErrNewerVersion) {
+		return err
 	}
-	return err
+	class := ErrBusy
+	if start, _ := remotecall.GetStart(ctx); start.IsFromClient {
+		class = ErrStaleTicket
+	}
+	return fmt.Errorf("%w: %w; repeat the operation to overwrite it", class, err)
 }

@@ -13,6 +13,12 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
+// newRemoteContext returns the context of an HTTP write without a ticket that arrives at node now.
+func newRemoteContext(t *testing.T, node *dagkv.Node) context.Context {
+	t.Helper()
+	return remotecall.WithStart(t.Context(), remotecall.Start{Ticket: node.IssueTicket(), HasGracePeriod: true, GracePeriod: remotecall.DefaultGracePeriod})
+}
+
 // delayingContext runs delay in each check, which stands for a wait of the write. It is never canceled.
 type delayingContext struct {
 	context.Context
@@ -35,7 +41,7 @@ func TestDelayedRemoteWriteDoesNotSupersedeNewerVersion(t *testing.T) {
 	if records := scanAll(t, node, dagkv.ScanOptions{}); len(records) != 1 || string(records[0].Value) != "newer" {
 		t.Errorf("the node has %v, expected only the newer value", records)
 	}
-	_, err := node.Put(ctx, "a", []byte("repeated"))
+	_, err := node.Put(newRemoteContext(t, node), "a", []byte("repeated"))
 	requireNoError(t, err)
 }
 
@@ -81,7 +87,7 @@ func TestDelayedRemoteWriteIfPresentDoesNotSupersedeNewerVersion(t *testing.T) {
 func TestDelayedRemotePatchDoesNotSupersedeANewerConflict(t *testing.T) {
 	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
 	conflicttest.ImportVersions(t, node, "a", uint64(time.Now().Add(time.Hour).UnixMilli()), []byte(`{"status":"open","_dagkv":{"origin":1}}`))
-	ctx := delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+	ctx := delayingContext{newRemoteContext(t, node), sync.OnceFunc(func() {
 		time.Sleep(time.Second) // This is the grace period of a write.
 		conflicttest.ImportVersions(t, node, "a", uint64(time.Now().UnixMilli()), []byte(`{"status":"newer"}`))
 	})}
@@ -128,7 +134,7 @@ func TestQueuedPatchKeepsTheTimeOfItsStart(t *testing.T) {
 // makeOvertakenContext delays a remote write on node past its grace period, until node has merged newer from peer.
 func makeOvertakenContext(t *testing.T, node, peer *dagkv.Node, newer dagkv.Operation) context.Context {
 	t.Helper()
-	return delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+	return delayingContext{newRemoteContext(t, node), sync.OnceFunc(func() {
 		time.Sleep(time.Second) // This is the grace period of a write.
 		_, err := peer.Apply(t.Context(), []dagkv.Operation{newer})
 		requireNoError(t, err)

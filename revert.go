@@ -319,7 +319,7 @@ func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 
 // revertBatch reverts the next keys in one block.
 func (r *reverter) revertBatch(ctx context.Context) (results []RevertResult, err error) {
-	write := r.node.makeWrite(nil)
+	write := r.node.makeWrite(nil, time.Now())
 	var resultIndexes []int
 	if err := r.node.useData(ctx, func() (err error) {
 		results, resultIndexes, err = r.planBatch(write)

@@ -18,6 +18,8 @@ import (
 
 // replicaRun is an open store and its syncer. A rebuild of the index replaces it, and voids its log positions.
 type replicaRun struct {
+	// id is random. A Ticket names it, since log positions of different runs are not comparable.
+	id      uint64
 	store   *store.Store
 	replica *syncer.Replica
 	// earlierCounters are the totals of the runs before this one.
@@ -58,7 +60,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if err != nil {
 		return err
 	}
-	run := &replicaRun{store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
+	run := &replicaRun{id: rand.Uint64(), store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
 	run.running, run.cancel = context.WithCancelCause(n.closing)
 	replica.Tick(time.Now())
 	run.syncTasks.Go(func() { replica.Run(run.running) })

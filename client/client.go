@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -47,6 +48,8 @@ type Client struct {
 	baseURL, token string
 	// directoryID is set by NewFromDirectory.
 	directoryID string
+	// lastTicket is that of the last response to a write. It saves the next write a round trip.
+	lastTicket atomic.Pointer[issuedTicket]
 }
 
 // New returns a client of the API at address, which is host:port or a URL.
@@ -149,8 +152,8 @@ func withParameter(name, value string) Option {
 
 // call describes one request.
 type call struct {
-	// onHeader, if set, gets the header of a 200 response to open.
-	onHeader func(http.Header)
+	// onHeader, if set, gets the header of a 200 response to open. onAnyHeader gets that of an error response too.
+	onHeader, onAnyHeader func(http.Header)
 	// trailer, if set, gets the trailer of that response, which has its values once the body is read.
 	trailer *http.Header
 	method  string // The default is GET.
@@ -198,6 +201,9 @@ func (c *Client) open(ctx context.Context, call call) (io.ReadCloser, error) {
 	response, err := c.send(ctx, call)
 	if err != nil {
 		return nil, err
+	}
+	if call.onAnyHeader != nil {
+		call.onAnyHeader(response.Header)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()

@@ -61,17 +61,9 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (dag
 
 // Apply writes operations as one atomic block. When only the wait of
 // WithRelayWait fails, it returns the saved write together with the error.
+// A write whose outcome is unknown is never repeated. If the node saves it later, it supersedes no write that started after Apply returned.
 func (c *Client) Apply(ctx context.Context, operations []dagkv.Operation, options ...Option) (dagkv.WriteResult, error) {
-	request, err := buildWriteCall(operations)
-	if err != nil {
-		return dagkv.WriteResult{}, err
-	}
-	request.options = options
-	var response protocol.WriteResponse
-	err = c.exchangeJSON(ctx, request, &response)
-	if failure, ok := errors.AsType[*Error](err); ok {
-		response = failure.GetWrite()
-	}
+	response, err := c.writeWithTicket(ctx, operations, options)
 	return response.ToResult(), err
 }
 
@@ -92,10 +84,16 @@ func buildWriteCall(operations []dagkv.Operation) (call, error) {
 // Import streams JSON Lines of operations to the node, batchSize to a block (0
 // selects the default), and returns how many were saved. After an *Error the
 // count is exact; after any other error it is unknown, and returned as 0.
+// It stops with dagkv.ErrStaleTicket before it would supersede a version that another call wrote after its start.
 // A failed dial leaves lines unread. Otherwise Import waits for a Read of lines that is in progress, unless ctx has ended,
 // and starts none after it has returned. It closes an *io.PipeReader instead of waiting, so pass an input that may be idle as one.
 func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (int, error) {
-	query := url.Values{}
+	ticket, err := c.fetchTicket(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// The input cannot be repeated, so the grace period exempts the older edits that replicate during the import.
+	query := url.Values{protocol.TicketParameter: {ticket}, protocol.GracePeriodParameter: {"0"}}
 	if batchSize != 0 {
 		query.Set("batch_size", strconv.Itoa(batchSize))
 	}

@@ -20,12 +20,18 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
+const ticketResponse = `{"ticket":"1-1-1"}`
+
 // diskFullTransport responds before it has read the request body, and keeps that body, as net/http may.
 type diskFullTransport struct{ body io.Reader }
 
 func (d *diskFullTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	d.body = request.Body
 	recorder := httptest.NewRecorder()
+	if request.Method == http.MethodGet {
+		recorder.Body.WriteString(ticketResponse)
+		return recorder.Result(), nil
+	}
+	d.body = request.Body
 	recorder.WriteHeader(http.StatusInsufficientStorage)
 	content, err := protocol.Marshal(protocol.ErrorResponse{Error: protocol.ConvertError(dagkv.ErrDiskFull)})
 	recorder.Body.Write(content)
@@ -81,14 +87,19 @@ func listenOnLoopback(t *testing.T) (net.Listener, *client.Client) {
 	return listener, client.New(listener.Addr().String(), "token")
 }
 
-// acceptUpload returns a connection from which it has read the header and the first byte of the body.
+// acceptUpload returns a connection on which it has answered the request for a ticket, and read the header and the first byte of the upload.
 func acceptUpload(t *testing.T, listener net.Listener) net.Conn {
 	t.Helper()
 	connection, err := listener.Accept()
 	httpapitest.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	httpapitest.RequireNoError(t, connection.SetDeadline(time.Now().Add(httpapitest.Timeout)))
-	request, err := http.ReadRequest(bufio.NewReader(connection))
+	reader := bufio.NewReader(connection)
+	_, err = http.ReadRequest(reader)
+	httpapitest.RequireNoError(t, err)
+	_, err = fmt.Fprintf(connection, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(ticketResponse), ticketResponse)
+	httpapitest.RequireNoError(t, err)
+	request, err := http.ReadRequest(reader)
 	httpapitest.RequireNoError(t, err)
 	_, err = io.ReadFull(request.Body, make([]byte, 1))
 	httpapitest.RequireNoError(t, err)

@@ -43,6 +43,9 @@ paths:
       parameters: &keyWriteParameters
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
@@ -53,6 +56,7 @@ paths:
         "200": {$ref: "#/components/responses/Written"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/StaleTicket"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -104,6 +108,9 @@ paths:
           schema: {type: array, items: {type: string}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
@@ -317,6 +324,9 @@ paths:
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
@@ -335,6 +345,9 @@ paths:
       summary: Stream operations in, one per line
       parameters:
         - {name: batch_size, in: query, description: Operations per block., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
       requestBody:
         content:
           application/x-ndjson: {schema: {$ref: "#/components/schemas/Operation"}}
@@ -342,8 +355,22 @@ paths:
         "200": {$ref: "#/components/responses/Imported"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/StaleTicket"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/ticket:
+    get:
+      operationId: getTicket
+      summary: Get a ticket, which keeps a delayed write from superseding a later one
+      responses:
+        "200":
+          description: The present point in the node's merge order and clock.
+          content:
+            application/json:
+              schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/watch:
@@ -658,6 +685,9 @@ components:
       in: query
       description: Limits after (default 10s) or wait (default unlimited). A duration such as 500ms, or a number of seconds.
       schema: {type: string}
+    Ticket: {name: ticket, in: query, description: "Date the write at this ticket, and supersede no version that was merged after it.", schema: {type: string}}
+    TicketAge: {name: ticket_age, in: query, description: A duration that is added to the time of the ticket., schema: {type: string}}
+    GracePeriod: {name: grace_period, in: query, description: Also supersede versions that are dated less than this duration after the write., schema: {type: string}}
     IfMatch: {name: If-Match, in: header, description: "Quoted versions, or *.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "* requires an absent key. A read also accepts quoted versions.", schema: {type: string}}
 
@@ -665,6 +695,7 @@ components:
     Written:
       description: The write is on stable storage.
       headers:
+        Dagkv-Ticket: {description: A new ticket., schema: {type: string}}
         ETag: {required: true, description: The quoted version., schema: {type: string}}
       content:
         application/json:
@@ -688,6 +719,11 @@ components:
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
     Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
     NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
+    StaleTicket:
+      description: The write would supersede a version that is newer than its ticket.
+      headers:
+        Dagkv-Ticket: {description: A new ticket. An import has none., schema: {type: string}}
+      content: *errorContent
     CursorExpired: {description: "A prune, a snapshot, a restore or a late edit after a purge has voided the cursor.", content: *errorContent}
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
@@ -712,7 +748,7 @@ components:
             code:
               type: string
               enum: [invalid, not_relay, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
-                     too_large, internal, damaged, not_ready, busy, closed, timeout, storage]
+                     too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
             disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}

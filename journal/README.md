@@ -66,6 +66,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Interfaces
 
 - [The HTTP API and the CLI](http-api.md)
+- [Tickets for HTTP writes](tickets.md)
 - [Documents](documents.md)
 - [Naming a write on a replica without history](positions.md)
 - [The change feed, key history and revert](change-feed.md)

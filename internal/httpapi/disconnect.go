@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
-	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 // A request can be buffered for any time: in the listen backlog, in a paused process, or behind a wait. Its client may have given up
 // and written a newer value since. net/http notices that only after the end of the body, and too late to prevent the commit.
+// A ticket makes such a commit harmless. The checks of this file protect the clients that send none, such as curl.
 
 var errDisconnected = protocol.Errorf(context.Canceled, "the client has closed the connection")
 
@@ -82,7 +82,7 @@ func (c *commitContext) Err() error {
 }
 
 func (x *exchange) newCommitContext(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(remotecall.MarkContext(parent))
+	ctx, cancel := context.WithCancel(parent)
 	return &commitContext{Context: ctx, cancel: cancel, exchange: x}, cancel
 }
 

@@ -37,6 +37,8 @@ type exchange struct {
 	// parameter is the decoded remainder of the path: a key or a profile name.
 	parameter    string
 	writeTimeout time.Duration
+	// arrivalTicket is the ticket of a write whose client supplies none.
+	arrivalTicket dagkv.Ticket
 	// statusCode is zero until the response has started.
 	statusCode int
 	// bodyConsumed is true once the request body has returned io.EOF or an error.

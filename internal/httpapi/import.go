@@ -9,6 +9,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 const (
@@ -29,6 +30,10 @@ func (s *Server) handleImport(x *exchange) error {
 	if x.query.Has("wait") {
 		return protocol.Errorf(dagkv.ErrInvalid, "an import does not support wait; follow it with a write that has wait=relay")
 	}
+	start, err := x.parseStart(0) // The buffered input of an import outlasts its client without any stall.
+	if err != nil {
+		return err
+	}
 	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
 	if err = errors.Join(err, rejectConditionalHeaders(x), s.requireReady()); err != nil {
 		return err
@@ -48,7 +53,7 @@ func (s *Server) handleImport(x *exchange) error {
 	go parser.run()
 	// The parser may be blocked on the body, which must not be read after the handler returns.
 	x.afterError = parser.wait
-	savedCount, err := s.node.Import(ctx, parser.yieldOperations, batchSize)
+	savedCount, err := s.node.Import(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize)
 	if err != nil {
 		line := parser.findFirstUnsavedLine(savedCount)
 		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", line, err, savedCount)

@@ -49,12 +49,12 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 	download := func(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
 		return s.withMaintenanceSlot(newDownloadHandler(contentType, produce))
 	}
-	writeParameters, scanParameters := []string{"wait"}, []string{"prefix", "start_after", "limit"}
+	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "limit"}
 	routes := []route{
 		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, writeParameters},
 		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, scanParameters},
 		{"/v1/documents/{key}", accessFull, methods{get: s.handleGetDocument, http.MethodPatch: s.handlePatchDocument},
-			[]string{"wait", "rank", "versions"}},
+			append([]string{"wait", "rank", "versions"}, ticketParameters...)},
 		{"/v1/documents", accessFull, methods{get: s.withStreamLease(s.handleScanDocuments)}, scanParameters},
 		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", accessFull, methods{get: s.withStreamLease(s.handleConflicts)}, scanParameters},
@@ -63,7 +63,8 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/acknowledge-loss", accessFull, methods{post: s.handleAcknowledgeLoss}, nil},
 		{"/v1/force-ready", accessFull, methods{post: s.handleForceReady}, nil},
 		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},
-		{"/v1/import", accessFull, methods{post: s.handleImport}, []string{"batch_size", "wait"}},
+		{"/v1/import", accessFull, methods{post: s.handleImport}, append([]string{"batch_size"}, writeParameters...)},
+		{"/v1/ticket", accessFull, methods{get: s.handleGetTicket}, nil},
 		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts"}},
 		{"/v1/changes", accessFull, methods{get: s.handleChanges, post: s.handleLongCursor},
 			[]string{"since", "prefix", "limit", "follow", "gaps"}},
@@ -110,6 +111,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
 	matched, parameter := s.matchRoute(request.URL.Path)
 	x := newExchange(writer, request, parameter, s.budgets)
+	x.arrivalTicket = s.node.IssueTicket()
 	defer x.releaseWaitingSlot()
 	defer func() { s.metrics.observeRequest(matched.pattern, request.Method, x.statusCode, time.Since(startTime)) }()
 	err := s.dispatch(x, matched)

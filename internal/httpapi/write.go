@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 func (s *Server) handlePut(x *exchange) error {
@@ -128,6 +129,10 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	if err != nil {
 		return err
 	}
+	start, err := x.parseStart(remotecall.DefaultGracePeriod)
+	if err != nil {
+		return err
+	}
 	if wait != "" {
 		if err := x.admitWait(); err != nil {
 			return err
@@ -151,9 +156,10 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.newCommitContext(x.request.Context())
+	ctx, cancel := x.newCommitContext(remotecall.WithStart(x.request.Context(), start))
 	defer cancel()
 	result, err := s.node.Apply(ctx, operations)
+	x.Header().Set(protocol.TicketHeader, s.node.IssueTicket().String())
 	if err != nil {
 		return err
 	}

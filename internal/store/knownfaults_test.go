@@ -4,7 +4,6 @@ import (
 	"errors"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -12,22 +11,6 @@ import (
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
-
-func TestKnownFaultRaceGuardMissesANewerWrite(t *testing.T) {
-	for name, timeOffset := range map[string]time.Duration{"within the grace period": time.Second / 2, "from a slow clock": -time.Minute} {
-		t.Run(name, func(t *testing.T) {
-			s, startTime := newSectorFixture(t).store, time.Now().Add(-time.Minute)
-			abandoned, newer := makePut("key", "abandoned"), makePut("key", "newer")
-			abandoned.RaceGuard, newer.Now = s.NewRaceGuard(startTime, time.Second), startTime.Add(timeOffset)
-			requireNoError(t, s.Write(newer))
-			err := s.Write(abandoned)
-			if !errors.Is(err, ErrNewerVersion) {
-				requireNoError(t, err)
-			}
-			knownfault.ExpectFailure(t, err != nil, "a delayed write has superseded a newer one")
-		})
-	}
-}
 
 // On a full copy-on-write file system such as btrfs, even a write to allocated sectors fails.
 func TestKnownFaultKilledStoreDoesNotOpenOnAFullCopyOnWriteDisk(t *testing.T) {

@@ -27,9 +27,12 @@ type RaceGuard struct {
 	ownSequences map[block.Writer][]Range
 }
 
-// NewRaceGuard returns the guard of a request that begins now. It does not protect versions that are written within gracePeriod.
-func (s *Store) NewRaceGuard(now time.Time, gracePeriod time.Duration) *RaceGuard {
-	return &RaceGuard{startPosition: s.View().End, protectedFrom: now.Add(gracePeriod)}
+// EarliestVersionTime makes a RaceGuard independent of clocks. It is after an Operation.ReplacedTime of 0.
+var EarliestVersionTime = time.UnixMilli(1)
+
+// NewRaceGuard returns a guard of the versions that merge at startPosition or later, and are dated protectedFrom or later.
+func NewRaceGuard(startPosition uint64, protectedFrom time.Time) *RaceGuard {
+	return &RaceGuard{startPosition: startPosition, protectedFrom: protectedFrom}
 }
 
 // IsProtectedTime reports whether timeMillis is after the grace period. g may be nil.

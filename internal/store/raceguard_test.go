@@ -20,7 +20,7 @@ func TestRaceGuardProtectsOnlyVersionsWrittenAfterItsStart(t *testing.T) {
 		return write
 	}
 	requireNoError(t, s.Write(&Write{Author: "writer", Now: start}, makeWrite("fast clock", time.Hour, nil)))
-	guard := s.NewRaceGuard(start, time.Second)
+	guard := NewRaceGuard(s.View().End, start.Add(time.Second))
 	requireNoError(t, s.Write(makeWrite("own", time.Second, guard), makeWrite("own", time.Second, guard), makeWrite("older", -time.Hour, nil),
 		makeWrite("within grace period", 0, nil), makeWrite("newer", time.Second, nil)))
 	for _, key := range []string{"fast clock", "own", "older", "within grace period", "own"} {
@@ -37,4 +37,18 @@ func TestRaceGuardProtectsOnlyVersionsWrittenAfterItsStart(t *testing.T) {
 	conditional := makeWrite("newer", 0, guard)
 	conditional.Operations[0].Condition = func([]Entry) bool { return true }
 	requireNoError(t, s.Write(conditional))
+}
+
+func TestRaceGuardWithoutGracePeriodProtectsEveryLaterVersion(t *testing.T) {
+	for name, timeOffset := range map[string]time.Duration{"within one second": time.Second / 2, "from a slow clock": -time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			s, startTime := newSectorFixture(t).store, time.Now().Add(-time.Minute)
+			abandoned, newer := makePut("key", "abandoned"), makePut("key", "newer")
+			abandoned.RaceGuard, newer.Now = NewRaceGuard(s.View().End, EarliestVersionTime), startTime.Add(timeOffset)
+			requireNoError(t, s.Write(newer))
+			if err := s.Write(abandoned); !errors.Is(err, ErrNewerVersion) {
+				t.Errorf("Write = %v, expected ErrNewerVersion", err)
+			}
+		})
+	}
 }

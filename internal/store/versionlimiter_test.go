@@ -35,7 +35,7 @@ func TestRaceGuardDatesAQueuedPutByItsStart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := newSwitchedFixture(t)
-			guard := f.store.NewRaceGuard(time.Now().Add(-time.Minute), time.Second)
+			guard := NewRaceGuard(f.store.View().End, time.Now().Add(time.Second-time.Minute))
 			_, release := f.store.ReserveVersions([]string{"key"})
 			defer release()
 			for range 3 {

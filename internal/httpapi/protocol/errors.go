@@ -30,6 +30,7 @@ var errorClasses = []struct {
 	{dagkv.ErrConditionFailed, "condition_failed", http.StatusPreconditionFailed},
 	{dagkv.ErrCursorExpired, "cursor_expired", http.StatusGone},
 	{dagkv.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
+	{dagkv.ErrStaleTicket, "stale_ticket", http.StatusConflict},
 	{dagkv.ErrBusy, "busy", http.StatusServiceUnavailable},
 	{dagkv.ErrClosed, "closed", http.StatusServiceUnavailable},
 	{dagkv.ErrDamaged, "damaged", http.StatusInternalServerError},
