@@ -6,18 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/importfile"
 )
+
+// importRequest has the flags and the argument of "dagkv import".
+type importRequest struct {
+	path      string
+	options   importfile.Options
+	batchSize int
+}
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Load JSON Lines of operations, or history from a CAR file",
+		Short: "Load operations, CSV, JSON, a dump of another database, or history",
 		Long: `Load operations from FILE or standard input, one JSON object per line:
 
   {"key": "orders/1", "value": "text"}
@@ -27,51 +33,97 @@ func newImportCommand() *cobra.Command {
 An error names its line, and every line before that one is saved.
 With --format car, FILE is the output of "dagkv export --format car".
 
-Other formats are converted without changing a number or a string. Their errors count records as lines.
-  json     operations in an array or over several lines; a value that is not a string is stored as its text
-  couchdb  the output of _all_docs?include_docs=true
+Other formats are checked whole before anything is saved, and no number or text is changed.
+  csv      with --key, one document per row, whose members are the cells as strings
+  json     with --key, one document per object of an array or a sequence;
+           without it, operations in an array or over several lines
+  couchdb  _all_docs or _changes with include_docs=true, or a backup of documents
   mongodb  the output of mongoexport
   etcd     the output of etcdctl get --write-out json`,
-		Args: requireArguments(0, 1),
+		Example: `  dagkv import --format csv --key 'orders/{id}' orders.csv`,
+		Args:    requireArguments(0, 1),
 	}
-	batchSize := command.Flags().Int("batch-size", 1000, "`count` of operations in one block")
-	format := addFormatFlag(command, slices.Sorted(maps.Keys(documentFormats))...)
+	var request importRequest
+	flags := command.Flags()
+	flags.IntVar(&request.batchSize, "batch-size", 1000, "`count` of operations in one block")
+	flags.StringVar(&request.options.KeyTemplate, "key", "", "`template` of each document's key, in which {NAME} is its cell or member NAME")
+	flags.StringVar(&request.options.Encoding, "encoding", "", "character encoding, by a `name` such as windows-1252, of a file without a byte order mark (default UTF-8)")
+	format := addFormatFlag(command, importfile.FormatCSV, importfile.FormatJSON, importfile.FormatCouchDB, importfile.FormatMongoDB, importfile.FormatEtcd)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		path, importedCount, unit := getArgument(session.arguments, 0, standardStream), 0, "operations"
-		hint := ""
-		err := readInputWithProgress(ctx, path, "importing", func(input io.Reader) (err error) {
-			if *format == formatCAR {
-				unit = "blocks"
-				pipe := copyToPipe(ctx, input)
-				defer pipe.Close()
-				importedCount, err = session.ImportHistory(ctx, pipe)
-			} else if source, found := documentFormats[*format]; found {
-				err = source.convertToLines(input, func(lines io.Reader) (err error) {
-					importedCount, err = session.Import(ctx, lines, *batchSize)
-					return err
-				})
-			} else {
-				buffered := bufio.NewReader(input)
-				if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
-					return err
-				}
-				prefix, _ := buffered.Peek(buffered.Buffered()) // Waiting for more would delay a slow pipe.
-				hint = findImportHint(prefix)
-				pipe := copyToPipe(ctx, buffered)
-				defer pipe.Close()
-				importedCount, err = session.Import(ctx, pipe, *batchSize)
-			}
-			return err
-		})
+		request.path, request.options.Format = getArgument(session.arguments, 0, standardStream), *format
+		load, unit := request.importLines, "operations"
+		if *format == formatCAR {
+			load, unit = request.importHistory, "blocks"
+		} else if request.options.NeedsConversion() {
+			load = request.importConverted
+		}
+		importedCount, err := load(ctx, session)
 		if isOutcomeUnknown(err) {
 			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated", err, unit)
-		}
-		if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && failure.Imported != nil && *failure.Imported == 0 && hint != "" {
-			return fmt.Errorf("%w; %s", err, hint)
 		}
 		if err != nil {
 			return err
 		}
 		return session.output.printResult(protocol.ImportResponse{Imported: importedCount}, "imported %d %s", importedCount, unit)
 	})
+}
+
+func (r *importRequest) importHistory(ctx context.Context, session *session) (importedCount int, err error) {
+	if r.options != (importfile.Options{Format: formatCAR}) {
+		return 0, errors.New("--format car takes neither --key nor --encoding")
+	}
+	err = readInputWithProgress(ctx, r.path, "importing", func(input io.Reader) (err error) {
+		pipe := copyToPipe(ctx, input)
+		defer pipe.Close()
+		importedCount, err = session.ImportHistory(ctx, pipe)
+		return err
+	})
+	return importedCount, err
+}
+
+// importLines passes JSON Lines on as they arrive.
+func (r *importRequest) importLines(ctx context.Context, session *session) (importedCount int, err error) {
+	hint := ""
+	err = readInputWithProgress(ctx, r.path, "importing", func(input io.Reader) error {
+		buffered := bufio.NewReader(input)
+		if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		prefix, _ := buffered.Peek(buffered.Buffered()) // Waiting for more would delay a slow pipe.
+		hint = importfile.FindHint(prefix, r.options)
+		text, err := io.Reader(buffered), error(nil)
+		if r.options.Encoding != "" { // Otherwise the node decodes the text, and names the line of an error.
+			if text, err = importfile.DecodeText(buffered, r.options.Encoding); err != nil {
+				return err
+			}
+		}
+		pipe := copyToPipe(ctx, text)
+		defer pipe.Close()
+		importedCount, err = session.Import(ctx, pipe, r.batchSize)
+		return err
+	})
+	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && importedCount == 0 && hint != "" {
+		err = fmt.Errorf("%w; %s", err, hint)
+	}
+	return importedCount, err
+}
+
+// importConverted sends nothing until the whole file is converted.
+func (r *importRequest) importConverted(ctx context.Context, session *session) (int, error) {
+	var spool *importfile.Spool
+	err := readInputWithProgress(ctx, r.path, "checking", func(input io.Reader) (err error) {
+		spool, err = importfile.Convert(input, r.options)
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("%w (nothing was saved)", err)
+	}
+	defer spool.Close()
+	bar := newProgressBar("importing", spool.GetSize(), true)
+	defer clearProgressBar(bar)
+	importedCount, err := session.Import(ctx, io.TeeReader(spool, &progressWriter{bar: bar}), r.batchSize)
+	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && r.options.GetPositionUnit() != "line" {
+		err = fmt.Errorf("%w; each %s counts as one line", err, r.options.GetPositionUnit())
+	}
+	return importedCount, err
 }

@@ -1,0 +1,249 @@
+package importfile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/norvane/dagkv"
+)
+
+const (
+	// csvPrefixBytes is the start of a file in which its header is searched.
+	csvPrefixBytes = 256 << 10
+	csvSeparators  = ",;\t|"
+)
+
+// separatorLinePattern matches the first line by which a file tells Excel its separator.
+var separatorLinePattern = regexp.MustCompile(`^"?sep=(.)"?[,;\t ]*\r?\n`)
+
+// totalPattern matches the first cell of the row of totals that ends a report.
+var totalPattern = regexp.MustCompile(`^(?i)(grand )?(totals?|sum):?$`)
+
+// csvDialect is how the cells of a file are separated.
+type csvDialect struct {
+	separator rune
+	// hasPadding is set if a space follows each separator of the header.
+	hasPadding bool
+}
+
+func (d csvDialect) newReader(input io.Reader) *csv.Reader {
+	reader := csv.NewReader(input)
+	// TrimLeadingSpace would take the tab after an empty cell for padding.
+	reader.Comma, reader.TrimLeadingSpace, reader.FieldsPerRecord, reader.ReuseRecord = d.separator, d.hasPadding && d.separator != '\t', -1, true
+	return reader
+}
+
+// csvHeader has the names of the columns, and the indexes of those in the key.
+type csvHeader struct {
+	csvDialect
+	line       int
+	names      []string
+	keyIndexes []int
+}
+
+// parseCSV makes each row a document, with the text of each cell as a string.
+func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
+	buffered, prefix, err := peekCSV(input)
+	if err != nil {
+		return err
+	}
+	header, err := t.findHeader(prefix)
+	if err != nil {
+		return err
+	}
+	limiter := &recordLimiter{input: buffered}
+	reader := header.newReader(limiter)
+	var document []byte
+	keyValues := make([]string, len(t.names))
+	for line, totalLine := 0, 0; ; limiter.startRecord() {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) && totalLine > 0 {
+			return fmt.Errorf("line %d: the last row looks like a row of totals; remove it, or move it up if it is a document", totalLine)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return describeCSVError(err, line)
+		}
+		// Concatenated files repeat the header.
+		if line, _ = reader.FieldPos(0); line <= header.line || isBlankRow(cells) || slices.EqualFunc(cells, header.names, isColumnName) {
+			continue
+		}
+		if totalLine = 0; slices.Contains(header.keyIndexes, 0) && totalPattern.MatchString(cells[0]) {
+			totalLine = line
+		}
+		next := record{position: line}
+		if document, err = header.appendDocument(document[:0], cells); err == nil {
+			for i, index := range header.keyIndexes {
+				keyValues[i] = cells[index]
+			}
+			next.operation = dagkv.Operation{Value: document}
+			next.operation.Key, err = t.buildKey(keyValues)
+		}
+		if err == nil {
+			err = emit(next)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+// peekCSV returns input with line breaks that encoding/csv knows, and its start.
+func peekCSV(input io.Reader) (io.Reader, []byte, error) {
+	buffered := bufio.NewReaderSize(input, csvPrefixBytes)
+	prefix, err := buffered.Peek(csvPrefixBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, fmt.Errorf("line %d: %w", bytes.Count(prefix, []byte("\n"))+1, err)
+	}
+	// A spreadsheet that ends rows with CR may break lines within a cell with LF.
+	if index := bytes.IndexAny(prefix, "\r\n"); index < 0 || prefix[index] == '\n' || bytes.Contains(prefix, []byte("\r\n")) {
+		return buffered, prefix, nil
+	}
+	return peekCSV(carriageReturnReplacer{buffered})
+}
+
+type carriageReturnReplacer struct{ input io.Reader }
+
+func (r carriageReturnReplacer) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	for i, character := range buffer[:count] {
+		if character == '\r' {
+			buffer[i] = '\n'
+		}
+	}
+	return count, err
+}
+
+// findHeader selects the separator with which the first row has the columns of the key.
+func (t keyTemplate) findHeader(prefix []byte) (csvHeader, error) {
+	separators, firstLine := csvSeparators, 1
+	if match := separatorLinePattern.FindSubmatch(prefix); match != nil {
+		separators, firstLine = string(match[1]), 2
+	}
+	var best, later csvHeader
+	for _, separator := range separators {
+		rows := t.listHeaderCandidates(prefix, separator, firstLine)
+		if len(rows) > 0 && rows[0].isBetterThan(best) {
+			best = rows[0]
+		}
+		if index := slices.IndexFunc(rows, func(row csvHeader) bool { return row.keyIndexes != nil }); index > 0 {
+			later = rows[index]
+		}
+	}
+	switch {
+	case best.names == nil:
+		return best, errors.New("the file has no header row")
+	case !utf8.ValidString(strings.Join(best.names, ",")):
+		return best, fmt.Errorf("line %d: %w", best.line, errNotUTF8)
+	case best.keyIndexes == nil && later.keyIndexes != nil:
+		return best, fmt.Errorf("line %d is not the header, which seems to be line %d; remove the lines above the header", best.line, later.line)
+	case best.keyIndexes == nil:
+		return best, fmt.Errorf("line %d: --key needs the columns %q, and the header has %.40q", best.line, t.names, best.names[:min(len(best.names), maxListedNames)])
+	}
+	for i, name := range best.names {
+		if index := slices.Index(best.names[:i], name); name != "" && index >= 0 {
+			return best, fmt.Errorf("line %d: columns %d and %d are both named %.80q; rename one", best.line, index+1, i+1, name)
+		}
+	}
+	return best, nil
+}
+
+// listHeaderCandidates reads each of the first rows that are not blank as a header.
+func (t keyTemplate) listHeaderCandidates(prefix []byte, separator rune, firstLine int) (rows []csvHeader) {
+	const maxRows = 20
+	reader := csvDialect{separator, true}.newReader(bytes.NewReader(prefix))
+	reader.LazyQuotes = true // parseCSV reports the errors of the chosen separator.
+	lines := bytes.Split(prefix, []byte("\n"))
+	for len(rows) < maxRows {
+		cells, err := reader.Read()
+		if err != nil {
+			break
+		}
+		row := csvHeader{csvDialect: csvDialect{separator: separator}}
+		if row.line, _ = reader.FieldPos(0); row.line < firstLine || isBlankRow(cells) {
+			continue
+		}
+		row.hasPadding = len(cells) > 1 && bytes.Count(lines[row.line-1], []byte(string(separator)+" ")) >= len(cells)-1
+		for _, cell := range cells {
+			row.names = append(row.names, trimColumnName(cell))
+		}
+		for _, name := range t.names {
+			row.keyIndexes = append(row.keyIndexes, findColumn(row.names, name))
+		}
+		if slices.Contains(row.keyIndexes, -1) {
+			row.keyIndexes = nil
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// findColumn returns the index of name, or of the only column that differs from it in letter case or normalization, or -1.
+func findColumn(columns []string, name string) int {
+	if index := slices.Index(columns, name); index >= 0 {
+		return index
+	}
+	isSimilar := func(column string) bool { return strings.EqualFold(norm.NFC.String(column), norm.NFC.String(name)) }
+	if index := slices.IndexFunc(columns, isSimilar); !slices.ContainsFunc(columns[index+1:], isSimilar) {
+		return index
+	}
+	return -1
+}
+
+func (h csvHeader) isBetterThan(other csvHeader) bool {
+	if hasKey := h.keyIndexes != nil; hasKey != (other.keyIndexes != nil) {
+		return hasKey
+	}
+	return len(h.names) > len(other.names)
+}
+
+func trimColumnName(cell string) string { return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) }
+
+func isColumnName(cell, name string) bool { return trimColumnName(cell) == name }
+
+func isBlankRow(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+func (h csvHeader) appendDocument(document []byte, cells []string) ([]byte, error) {
+	// Even a further empty cell is refused: an unquoted separator has then moved the cells after it.
+	if len(cells) != len(h.names) {
+		return nil, fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q or a line break, and remove lines that are not rows", len(cells), len(h.names), h.separator)
+	}
+	delimiter := byte('{')
+	for i, cell := range cells {
+		if h.names[i] == "" {
+			if strings.TrimSpace(cell) != "" {
+				return nil, fmt.Errorf("column %d has the cell %.80q, but no name in the header", i+1, cell)
+			}
+			continue
+		}
+		var err error
+		document, _ = jsontext.AppendQuote(append(document, delimiter), h.names[i]) // findHeader has checked that it is UTF-8.
+		if document, err = jsontext.AppendQuote(append(document, ':'), cell); err != nil {
+			return nil, fmt.Errorf("column %.80q: %w", h.names[i], errNotUTF8)
+		}
+		delimiter = ','
+	}
+	return append(document, '}'), nil
+}
+
+func describeCSVError(err error, previousLine int) error {
+	if failure, ok := errors.AsType[*csv.ParseError](err); ok {
+		return fmt.Errorf(`line %d: %w; a cell with a quote must start and end with one, and double those within, as in "12"" pipe"`, failure.StartLine, failure.Err)
+	}
+	return fmt.Errorf("the row after line %d: %w", previousLine, err)
+}

@@ -1,0 +1,81 @@
+package importfile
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+var csvOptions = Options{Format: FormatCSV, KeyTemplate: "o/{id}"}
+
+func TestCSVReadsAlikeHoweverItWasSaved(t *testing.T) {
+	const clean = "id,site,serial\n007,Åre,9007199254740993\n1e3,,01/02/2024\n"
+	expected := []string{`o/007={"id":"007","site":"Åre","serial":"9007199254740993"}`, `o/1e3={"id":"1e3","site":"","serial":"01/02/2024"}`}
+	for _, input := range []string{
+		clean,
+		"\ufeff" + clean,
+		encodeUTF16(strings.ReplaceAll(clean, ",", "\t"), unicode.UseBOM),
+		strings.TrimSpace(clean),
+		strings.ReplaceAll(clean, "\n", "\r\n"),
+		strings.ReplaceAll(clean, "\n", "\r"),
+		strings.ReplaceAll(clean, "\n", ",\n"),
+		strings.ReplaceAll(clean, ",", ";"),
+		strings.ReplaceAll(clean, ",", "|"),
+		strings.ReplaceAll(clean, ",", ", "),
+		"sep=:\r\n" + strings.ReplaceAll(clean, ",", ":"),
+		"\n,,\n" + strings.ReplaceAll(clean, "\n", "\n \n,,\n"),
+		strings.Replace(clean, "id,site,serial", `"id ","site ","serial "`, 1),
+		clean + "\ufeff" + clean,
+	} {
+		checkOperations(t, csvOptions, input, expected...)
+	}
+	withEncoding := csvOptions
+	withEncoding.Encoding = "windows-1252"
+	checkOperations(t, withEncoding, strings.ReplaceAll(clean, "Å", "\xc5"), expected...)
+	checkOperations(t, withEncoding, "\ufeff"+clean, expected...)
+}
+
+func TestCSVKeepsTheTextOfCells(t *testing.T) {
+	checkOperations(t, csvOptions, "id;weight, kg;note\n1;1,5;\" 12\"\"; a\nb \"\n", `o/1={"id":"1","weight, kg":"1,5","note":" 12\"; a\nb "}`)
+	checkOperations(t, csvOptions, "id,note\n1, true\n", `o/1={"id":"1","note":" true"}`)
+	checkOperations(t, csvOptions, "ID\ntotal\n1", `o/total={"ID":"total"}`, `o/1={"ID":"1"}`)
+	checkOperations(t, csvOptions, "id,note\n")
+	checkOperations(t, Options{Format: FormatCSV, KeyTemplate: "{site name}/{id}.json"}, "id,site name\n1,north\n", `north/1.json={"id":"1","site name":"north"}`)
+}
+
+func TestConvertedLinesHaveTheNumbersOfTheRows(t *testing.T) {
+	_, lines, err := convertText(t, strings.NewReader("id,note\n1,\"a\nb\"\n\n2,c\n2,c\n3,d\n"), csvOptions)
+	if expected := []int{2, 5, 7}; err != nil || !slices.Equal(lines, expected) {
+		t.Errorf("got the lines %v and the error %v, expected %v", lines, err, expected)
+	}
+}
+
+func TestCSVErrorsNameTheCause(t *testing.T) {
+	checkRefusals(t, csvOptions, map[string]string{
+		"":                               "no header",
+		"No;site\n1;a":                   `line 1: --key needs the columns ["id"], and the header has ["No" "site"]`,
+		"ID,Id\n1,2":                     "--key needs the columns",
+		"id,hours\n1,2\nTotal,2\n\n":     "line 3: the last row looks like a row of totals",
+		"Orders, May\n\nid;site\n1;a":    "line 1 is not the header, which seems to be line 3",
+		"id,site,site\n1,a,b":            `columns 2 and 3 are both named "site"`,
+		",id\n0,1":                       `line 2: column 1 has the cell "0", but no name`,
+		"id,site\n1,a\n1,b":              `line 3: line 2 has the same key "o/1"`,
+		"id,site\n1,a\n,b":               `line 3: "id" is empty`,
+		"id,site\n1 ,a":                  "white space",
+		"id,site,note\n1,North, east,\n": "line 2: the row has 4 cells, and the header has 3",
+		"id,site\n1,a\n2":                "line 3: the row has 1 cells",
+		"id,site\n1,\xc5re":              `line 2: column "site": the text is not UTF-8`,
+		"id,s\xe5\n1,a":                  "line 1: the text is not UTF-8",
+		"id,site\n1,\"a\n2,b\n":          "line 2: extraneous or missing",
+		"id,site\n1,12\" pipe":           "line 2: bare",
+		"PK\x03\x04\x14\x00":             "spreadsheet",
+		`[{"id":1,"site":"a"}]`:          "--format json",
+		encodeUTF16("id,site\n1,a\n", unicode.IgnoreBOM):               "UTF-16",
+		"id,site\n1," + strings.Repeat("x", 2<<20):                     "line 2: input is too large",
+		"id,site\n1,\"" + strings.Repeat("x\n", protocol.MaxLineBytes): "lacks a closing quote",
+	})
+}

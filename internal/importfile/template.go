@@ -1,0 +1,38 @@
+package importfile
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+var placeholderPattern = regexp.MustCompile(`\{([^{}]+)\}`)
+
+// keyTemplate is literals[0], the value of names[0], literals[1], and so on.
+type keyTemplate struct{ literals, names []string }
+
+func parseKeyTemplate(text string) (keyTemplate, error) {
+	template := keyTemplate{literals: placeholderPattern.Split(text, -1)}
+	for _, match := range placeholderPattern.FindAllStringSubmatch(text, -1) {
+		template.names = append(template.names, match[1])
+	}
+	if len(template.names) == 0 || strings.ContainsAny(strings.Join(template.literals, ""), "{}") {
+		return template, fmt.Errorf("--key %q needs a column or member name in each pair of braces, and at least one, such as 'orders/{id}'", text)
+	}
+	return template, nil
+}
+
+// buildKey takes the value of each of t.names.
+func (t keyTemplate) buildKey(values []string) (string, error) {
+	key := t.literals[0]
+	for i, value := range values {
+		switch trimmed := strings.TrimSpace(value); {
+		case trimmed == "":
+			return "", fmt.Errorf("%q is empty, and --key needs it", t.names[i])
+		case trimmed != value:
+			return "", fmt.Errorf("%q is %.80q, whose outer white space would become part of the key; remove it", t.names[i], value)
+		}
+		key += value + t.literals[i+1]
+	}
+	return key, nil
+}
