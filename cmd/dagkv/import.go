@@ -84,14 +84,14 @@ func (r *importRequest) importHistory(ctx context.Context, session *session) (im
 // importLines passes JSON Lines on as they arrive.
 func (r *importRequest) importLines(ctx context.Context, session *session) (importedCount int, err error) {
 	hint := ""
-	err = readInputWithProgress(ctx, r.path, "importing", func(input io.Reader) error {
+	err = readInputWithProgress(ctx, r.path, "importing", func(input io.Reader) (err error) {
 		buffered := bufio.NewReader(input)
 		if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		prefix, _ := buffered.Peek(buffered.Buffered()) // Waiting for more would delay a slow pipe.
 		hint = importfile.FindHint(prefix, r.options)
-		text, err := io.Reader(buffered), error(nil)
+		text := io.Reader(buffered)
 		if r.options.Encoding != "" { // Otherwise the node decodes the text, and names the line of an error.
 			if text, err = importfile.DecodeText(buffered, r.options.Encoding); err != nil {
 				return err
@@ -118,10 +118,11 @@ func (r *importRequest) importConverted(ctx context.Context, session *session) (
 	if err != nil {
 		return 0, fmt.Errorf("%w (nothing was saved)", err)
 	}
-	defer spool.Close()
-	bar := newProgressBar("importing", spool.GetSize(), true)
+	defer spool.Remove()
+	lines := spool.NewReader()
+	bar := newProgressBar("importing", lines.Size(), true)
 	defer clearProgressBar(bar)
-	importedCount, err := session.Import(ctx, io.TeeReader(spool, &progressWriter{bar: bar}), r.batchSize)
+	importedCount, err := session.Import(ctx, io.TeeReader(lines, &progressWriter{bar: bar}), r.batchSize)
 	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && r.options.GetPositionUnit() != "line" {
 		err = fmt.Errorf("%w; each %s counts as one line", err, r.options.GetPositionUnit())
 	}

@@ -29,7 +29,7 @@ func TestCSVReadsAlikeHoweverItWasSaved(t *testing.T) {
 		"sep=:\r\n" + strings.ReplaceAll(clean, ",", ":"),
 		"\n,,\n" + strings.ReplaceAll(clean, "\n", "\n \n,,\n"),
 		strings.Replace(clean, "id,site,serial", `"id ","site ","serial "`, 1),
-		clean + "\ufeff" + clean,
+		strings.Replace(clean, "1e3", "\ufeffid,site,serial\n1e3", 1),
 	} {
 		checkOperations(t, csvOptions, input, expected...)
 	}
@@ -49,7 +49,7 @@ func TestCSVKeepsTheTextOfCells(t *testing.T) {
 
 func TestConvertedLinesHaveTheNumbersOfTheRows(t *testing.T) {
 	_, lines, err := convertText(t, strings.NewReader("id,note\n1,\"a\nb\"\n\n2,c\n2,c\n3,d\n"), csvOptions)
-	if expected := []int{2, 5, 7}; err != nil || !slices.Equal(lines, expected) {
+	if expected := []int{2, 5, 6, 7}; err != nil || !slices.Equal(lines, expected) {
 		t.Errorf("got the lines %v and the error %v, expected %v", lines, err, expected)
 	}
 }

@@ -1,9 +1,10 @@
 // Package importfile converts CSV, JSON and the dumps of other databases to the JSON Lines of POST /v1/import.
-// It checks a whole file before it returns any operation, so a refused file saves nothing. Its memory does not grow with the file.
+// It checks a whole file before it returns any operation, so a refused file saves nothing. It streams through temporary files.
 package importfile
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -79,7 +80,7 @@ func (o Options) selectParser() (parser, error) {
 	return nil, fmt.Errorf("--format %s takes no --key, since the file has the keys", o.Format)
 }
 
-// Convert reads all of input, and returns its operations as JSON Lines in a temporary file, which Close removes.
+// Convert reads all of input, and returns its operations as JSON Lines in a Spool, which the caller must remove.
 // An operation's line number is its position in input; see GetPositionUnit.
 func Convert(input io.Reader, options Options) (*Spool, error) {
 	parse, err := options.selectParser()
@@ -96,17 +97,18 @@ func Convert(input io.Reader, options Options) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	spool, err := createSpool(options.GetPositionUnit())
+	spool, err := createSpool()
 	if err != nil {
 		return nil, err
 	}
 	if err = parse(text, spool.add); err == nil {
-		err = spool.rewind()
+		err = cmp.Or(spool.lines.flush(), spool.checkKeys(options.GetPositionUnit()))
 	} else if hint != "" && spool.lineCount == 0 {
 		err = fmt.Errorf("%w; %s", err, hint)
 	}
 	if err != nil {
-		return nil, errors.Join(err, spool.Close())
+		spool.Remove()
+		return nil, err
 	}
 	return spool, nil
 }

@@ -23,8 +23,8 @@ func convertText(t *testing.T, input io.Reader, options Options) (operations []s
 	if err != nil {
 		return nil, nil, err
 	}
-	defer spool.Close()
-	text, err := io.ReadAll(spool)
+	defer spool.Remove()
+	text, err := io.ReadAll(spool.NewReader())
 	for index, line := range bytes.Split(text, []byte("\n")) {
 		if len(line) == 0 {
 			continue
@@ -101,15 +101,14 @@ func TestConversionLeavesNoTemporaryFile(t *testing.T) {
 	}
 }
 
-func TestDuplicateKeyIsFoundBeyondTheMemTable(t *testing.T) {
+func TestDuplicateKeyIsFoundInALargeFile(t *testing.T) {
 	var text strings.Builder
 	text.WriteString("id,task\n")
-	padding := strings.Repeat("k", 900)
-	rowCount := 3 * keyIndexMemTableBytes / len(padding)
+	const rowCount = bucketCount * chunkEntries * 5 / 4
 	for i := range rowCount {
-		fmt.Fprintf(&text, "%d%s,a\n", i, padding)
+		fmt.Fprintf(&text, "%d,a\n", i)
 	}
-	checkRefusals(t, csvOptions, map[string]string{text.String() + "0" + padding + ",b": fmt.Sprintf("line %d: line 2 has the same key", rowCount+2)})
+	checkRefusals(t, csvOptions, map[string]string{text.String() + "0,b\n1,b\n2,b": fmt.Sprintf("line %d: line 2 has the same key", rowCount+2)})
 }
 
 func TestReadErrorIsNotTakenForTheEnd(t *testing.T) {

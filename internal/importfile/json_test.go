@@ -41,7 +41,7 @@ func TestPlainObjectsBecomeDocuments(t *testing.T) {
 	expected := []string{`o/9007199254740993={"id":9007199254740993,"price":1.10}`, `o/007={"operations":[1],"id":"\u003007"}`}
 	const first, second = `{"id": 9007199254740993, "price": 1.10}`, `{"operations": [1], "id": "\u003007"}`
 	checkOperations(t, options, "["+first+",\n"+second+"]", expected...)
-	checkOperations(t, Options{Format: FormatJSONLines, KeyTemplate: "o/{id}"}, first+"\n"+second+"\n"+first, expected...)
+	checkOperations(t, Options{Format: FormatJSONLines, KeyTemplate: "o/{id}"}, first+"\n"+second+"\n"+first, append(expected, expected[0])...)
 	checkRefusals(t, options, map[string]string{
 		"[{\"id\":1},\n{\"ID\":2}]": `line 2: record 2: --key needs the member "id"`,
 		`{"data":[{"id":1}]}`:       `its members are ["data"]`,

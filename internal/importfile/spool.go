@@ -2,133 +2,129 @@ package importfile
 
 import (
 	"bufio"
-	"encoding/binary"
-	"errors"
+	"bytes"
 	"fmt"
+	"hash/maphash"
 	"io"
-	"os"
-	"path/filepath"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-const (
-	spoolBufferBytes = 256 << 10
-	// The index of keys takes at most two memtables and its cache.
-	keyIndexMemTableBytes = 4 << 20
-	keyIndexCacheBytes    = 32 << 20
-	keyIndexFilterBits    = 10
-)
+var keyHashSeed = maphash.MakeSeed()
 
-// Spool is a converted file in a temporary directory.
+// Spool is a converted file: JSON Lines of operations in a temporary file.
 type Spool struct {
-	directory    string
-	positionUnit string
-	file         *os.File
-	writer       *bufio.Writer
-	// keyIndex maps the key of each record that may not repeat to the digest of its line, and its position.
-	keyIndex  *pebble.DB
-	line      []byte
+	lines     *temporaryFile
+	keys      keyIndex
 	lineCount int
+
+	line    []byte
+	reader  *bufio.Reader
+	decoder protocol.LineDecoder
 }
 
-// silentLogger drops Pebble's progress messages.
-type silentLogger struct{ pebble.Logger }
-
-func (silentLogger) Infof(string, ...any) {}
-
-func createSpool(positionUnit string) (*Spool, error) {
-	directory, err := os.MkdirTemp("", "dagkv-import-")
+func createSpool() (*Spool, error) {
+	lines, err := createTemporaryFile()
 	if err != nil {
-		return nil, describeSpoolError(err)
+		return nil, err
 	}
-	s := &Spool{directory: directory, positionUnit: positionUnit}
-	if s.file, err = os.Create(filepath.Join(directory, "operations.jsonl")); err == nil {
-		options := &pebble.Options{DisableWAL: true, MemTableSize: keyIndexMemTableBytes, CacheSize: keyIndexCacheBytes, Logger: silentLogger{pebble.DefaultLogger}}
-		options.Levels[0].FilterPolicy = bloom.FilterPolicy(keyIndexFilterBits)
-		s.keyIndex, err = pebble.Open(filepath.Join(directory, "keys"), options)
-	}
+	keys, err := createTemporaryFile()
 	if err != nil {
-		return nil, errors.Join(describeSpoolError(err), s.Close())
+		lines.remove()
+		return nil, err
 	}
-	s.writer = bufio.NewWriterSize(s.file, spoolBufferBytes)
-	return s, nil
+	return &Spool{lines: lines, keys: keyIndex{file: keys}, reader: bufio.NewReader(nil)}, nil
 }
 
-func describeSpoolError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("cannot write the converted file: %w; set TMPDIR to a directory with room for twice the input", err)
+// NewReader returns a reader of the JSON Lines.
+func (s *Spool) NewReader() *io.SectionReader {
+	return io.NewSectionReader(s.lines, 0, s.lines.sizeBytes)
 }
 
-// add appends the operation of next, unless an earlier record was the same.
+// Remove frees the temporary files.
+func (s *Spool) Remove() {
+	s.lines.remove()
+	s.keys.file.remove()
+}
+
+// add appends the operation of next, after blank lines up to its position.
 func (s *Spool) add(next record) error {
 	if err := dagkv.ValidateOperation(next.operation); err != nil {
 		return err
 	}
+	for s.lineCount++; s.lineCount < next.position; s.lineCount++ {
+		_, _ = s.lines.append([]byte("\n")) // The next call returns the same error.
+	}
 	s.line = append(protocol.AppendOperation(s.line[:0], next.operation), '\n')
-	if !next.mayRepeat {
-		if isNew, err := s.registerKey(next); err != nil || !isNew {
-			return err
+	offset, err := s.lines.append(s.line)
+	if err != nil {
+		return err
+	}
+	return s.keys.add(keyEntry{maphash.String(keyHashSeed, next.operation.Key), offset, next.mayRepeat})
+}
+
+func (s *Spool) readOperation(offset int64) (operation dagkv.Operation, line []byte, err error) {
+	s.reader.Reset(io.NewSectionReader(s.lines, offset, s.lines.sizeBytes-offset))
+	if line, err = s.reader.ReadBytes('\n'); err == nil {
+		operation, err = s.decoder.DecodeOperation(line)
+	}
+	return operation, line, err
+}
+
+// duplicateKey is two lines with the same key and other content, of which an import would lose the earlier.
+type duplicateKey struct {
+	key                        string
+	earlierOffset, laterOffset int64
+}
+
+// checkKeys reports the first duplicateKey of the file.
+func (s *Spool) checkKeys(positionUnit string) error {
+	first := duplicateKey{laterOffset: s.lines.sizeBytes}
+	err := s.keys.visitBuckets(func(entries []keyEntry) error {
+		for i, later := range entries {
+			if later.mayRepeat || later.offset > first.laterOffset {
+				continue
+			}
+			if duplicate, err := s.compareWithEarlierLine(entries[:i], later); err != nil {
+				return err
+			} else if duplicate != nil {
+				first = *duplicate
+			}
+		}
+		return nil
+	})
+	if err != nil || first.key == "" {
+		return err
+	}
+	return fmt.Errorf("%[1]s %[2]d: %[1]s %[3]d has the same key %.80[4]q and other content; remove one of them, or give them different keys",
+		positionUnit, s.findPosition(first.laterOffset), s.findPosition(first.earlierOffset), first.key)
+}
+
+// compareWithEarlierLine takes the entries that sort before later.
+func (s *Spool) compareWithEarlierLine(entries []keyEntry, later keyEntry) (*duplicateKey, error) {
+	for i := len(entries) - 1; i >= 0 && entries[i].keyHash == later.keyHash; i-- {
+		operation, line, err := s.readOperation(later.offset)
+		if err != nil {
+			return nil, err
+		}
+		earlier, earlierLine, err := s.readOperation(entries[i].offset)
+		if err != nil || bytes.Equal(line, earlierLine) {
+			return nil, err
+		}
+		if earlier.Key == operation.Key {
+			return &duplicateKey{operation.Key, entries[i].offset, later.offset}, nil
 		}
 	}
-	for s.lineCount++; s.lineCount < next.position; s.lineCount++ {
-		_ = s.writer.WriteByte('\n') // The next Write returns the same error.
-	}
-	_, err := s.writer.Write(s.line)
-	return describeSpoolError(err)
+	return nil, nil
 }
 
-// registerKey fails if an earlier record had the same key and other content, since one of them would be lost.
-func (s *Spool) registerKey(next record) (isNew bool, err error) {
-	key, digest := []byte(next.operation.Key), xxhash.Sum64(s.line)
-	earlier, closer, err := s.keyIndex.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, digest), uint64(next.position))
-		return true, describeSpoolError(s.keyIndex.Set(key, entry, pebble.NoSync))
+// findPosition returns the number of the line at offset, for an error message.
+func (s *Spool) findPosition(offset int64) int {
+	counter := &recordLimiter{input: io.NewSectionReader(s.lines, 0, offset)}
+	for buffer := make([]byte, writeBufferBytes); ; counter.startRecord() {
+		if _, err := counter.Read(buffer); err != nil {
+			return counter.breakCount + 1
+		}
 	}
-	if err != nil {
-		return false, describeSpoolError(err)
-	}
-	defer closer.Close()
-	if binary.BigEndian.Uint64(earlier) != digest {
-		return false, fmt.Errorf("%s %d has the same key %.80q and other content; remove one of them, or give them different keys", s.positionUnit, binary.BigEndian.Uint64(earlier[8:]), key)
-	}
-	return false, nil
-}
-
-func (s *Spool) rewind() error {
-	err := s.writer.Flush()
-	if err == nil {
-		_, err = s.file.Seek(0, io.SeekStart)
-	}
-	return describeSpoolError(err)
-}
-
-// Read returns the JSON Lines.
-func (s *Spool) Read(buffer []byte) (int, error) { return s.file.Read(buffer) }
-
-// GetSize returns the size of the JSON Lines in bytes, or -1 if it is unknown.
-func (s *Spool) GetSize() int64 {
-	info, err := s.file.Stat()
-	if err != nil {
-		return -1
-	}
-	return info.Size()
-}
-
-// Close removes the temporary directory.
-func (s *Spool) Close() error {
-	// Nothing of either is needed any more, so their errors do not matter.
-	if s.keyIndex != nil {
-		_ = s.keyIndex.Close()
-	}
-	_ = s.file.Close()
-	return os.RemoveAll(s.directory)
 }

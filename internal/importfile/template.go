@@ -24,7 +24,8 @@ func parseKeyTemplate(text string) (keyTemplate, error) {
 
 // buildKey takes the value of each of t.names.
 func (t keyTemplate) buildKey(values []string) (string, error) {
-	key := t.literals[0]
+	var key strings.Builder
+	key.WriteString(t.literals[0])
 	for i, value := range values {
 		switch trimmed := strings.TrimSpace(value); {
 		case trimmed == "":
@@ -32,7 +33,8 @@ func (t keyTemplate) buildKey(values []string) (string, error) {
 		case trimmed != value:
 			return "", fmt.Errorf("%q is %.80q, whose outer white space would become part of the key; remove it", t.names[i], value)
 		}
-		key += value + t.literals[i+1]
+		key.WriteString(value)
+		key.WriteString(t.literals[i+1])
 	}
-	return key, nil
+	return key.String(), nil
 }
