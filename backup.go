@@ -13,7 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
@@ -40,7 +40,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	var err error
 	// A fleet that is restored as a whole has no peer left to learn them from.
 	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
-		err = backup.Attach(overlay.RevocationFileName, identity.EncodeRevocations(revocations...))
+		err = backup.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...))
 	}
 	if err == nil {
 		err = backup.WriteArchive(cancellableWriter{ctx, n.closing, output})

@@ -24,6 +24,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/watermark"
@@ -58,6 +59,7 @@ type Node struct {
 	readBudget    *readBudget
 	patchQueue    patchQueue
 	directories   subdirectories
+	revocations   *revocation.Store
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -131,7 +133,10 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err != nil {
+	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err == nil {
+		err = n.openRevocations(replicaStore)
+	}
+	if err != nil {
 		return nil, errors.Join(err, replicaStore.Close())
 	}
 	n.watermark = watermark.NewTrackerAt(n.directories.watermark, credentials.Name)

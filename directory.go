@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/watermark"
@@ -76,7 +77,7 @@ func claimSubdirectories(directory string) error {
 	if err != nil {
 		return err
 	}
-	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName)
+	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, control.DirectoryName)
 	for _, name := range foreignNames {
 		if slices.Contains(names, strings.ToLower(name)) {
 			return fmt.Errorf("%w: %s is not part of a dagkv replica; use an empty directory", ErrDirectoryNotEmpty, filepath.Join(directory, name))

@@ -17,7 +17,7 @@ import (
 func (n *Node) startNetwork(options Options) (err error) {
 	n.overlay, err = overlay.Start(overlay.Config{
 		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
-		StateDirectory: n.directories.network, ReplacedDirectories: n.directories.replacedNetwork,
+		StateDirectory: n.directories.network, Revocations: n.revocations,
 		StateFS:       n.getRun().store.WrapFS(fileutil.Disk),
 		ListenAddress: options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
@@ -46,8 +46,8 @@ func (n *Node) startNetwork(options Options) (err error) {
 }
 
 func (n *Node) isRevoked(name string) bool {
-	started := n.startedOverlay.Load()
-	return started != nil && started.IsRevoked(name)
+	_, isRevoked := n.revocations.Set.Get(name)
+	return isRevoked
 }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {

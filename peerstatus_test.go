@@ -11,9 +11,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/revocation"
 )
 
 func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
@@ -21,9 +23,11 @@ func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	credentials, err := identity.LoadCredentials(fleet.authority.Enroll(t, "silent", identity.RoleRelay))
 	requireNoError(t, err)
+	revocations, err := revocation.Open(revocation.Config{Credentials: credentials, FS: vfs.NewMem(), ControlDirectory: "control", InboxDirectories: []string{"/"}})
+	requireNoError(t, err)
 	received := make(chan error, 1)
 	silent, err := overlay.Start(overlay.Config{
-		Credentials: credentials, StateDirectory: t.TempDir(), Seeds: []string{relay.Address()}, DisableDiscovery: true,
+		Credentials: credentials, Revocations: revocations, StateDirectory: t.TempDir(), Seeds: []string{relay.Address()}, DisableDiscovery: true,
 		Serve: func(ctx context.Context, link *overlay.Link) error {
 			_, err := link.Receive()
 			select {

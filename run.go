@@ -10,7 +10,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -43,10 +42,13 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if retentionBytes == 0 && !isRelay {
 		retentionBytes = syncer.DefaultRetentionBytes
 	}
+	if syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
+		n.revocations.ClearPreviouslyRevoked()
+	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
-		PreviouslyRevoked: overlay.ListPreviouslyRevoked(n.directories.network, n.credentials),
+		PreviouslyRevoked: n.revocations.ListPreviouslyRevoked(),
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """After a change of CA, a relay must still start when one of its two revocation files has a flipped bit or is missing, since the other is intact.
 
-It must also start after the documented repair, which gives it revocations.pem of another node in place of both files.
-Observed: it exits with "the revocations ... are damaged", because the void entries of the old CA count only if both files have them.
+It must also start with the files of another node in place of both.
 TEST_CONTROL=1 enrols the relays again with the old CA.
 """
 import os, sys
@@ -19,8 +18,8 @@ def revoke_new_tablet(name: str, ca_directory: str) -> None:
     wait_until(lambda: all(name.encode() in relay.send("GET", "/v1/revocations")[1] for relay in relays), 20, "set-up: revocation")
 
 
-def get_revocation_path(node: Node, name: str = "revocations.pem") -> pathlib.Path:
-    return pathlib.Path(node.data_directory, "network", name)
+def get_revocation_path(node: Node, index: int = 0) -> pathlib.Path:
+    return pathlib.Path(list_revocation_paths(node)[index])
 
 
 def check_start(node: Node, description: str) -> list[str]:
@@ -48,9 +47,9 @@ for relay in relays:
     stop_node(relay)
 
 content = bytearray(get_revocation_path(relays[1]).read_bytes())
-content[content.index(b"\n") + 40] ^= 1
+content[content.index(b"second")] ^= 1
 get_revocation_path(relays[1]).write_bytes(content)
-get_revocation_path(relays[2], "revocations.copy.pem").unlink()
-for name in "revocations.pem", "revocations.copy.pem":
-    shutil.copy(get_revocation_path(relays[0]), get_revocation_path(relays[3], name))
-finish_check(check_start(relays[1], "one flipped bit in one file") + check_start(relays[2], "the loss of one file") + check_start(relays[3], "the documented repair"))
+get_revocation_path(relays[2], 1).unlink()
+for index in range(2):
+    shutil.copy(get_revocation_path(relays[0]), get_revocation_path(relays[3], index))
+finish_check(check_start(relays[1], "one flipped bit in one file") + check_start(relays[2], "the loss of one file") + check_start(relays[3], "a copy of another node's files"))

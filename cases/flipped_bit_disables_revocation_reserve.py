@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One bit flips in the padding of reserved-revocations.pem, and the relay restarts with free space. It later receives a revocation on a full disk.
+"""One bit flips in the padding of the saved revocations, and the relay restarts with free space. It later receives a revocation on a full disk.
 After a kill it must refuse the revoked tablet. TEST_CONTROL=1 flips no bit."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -24,7 +24,7 @@ wait_for_convergence([central_relay, depot_relay, tablet])
 stop_node(tablet)
 stop_node(depot_relay)
 if not IS_CONTROL:
-    with open(f"{depot_relay.data_directory}/network/reserved-revocations.pem", "r+b") as reserve:
+    with open(list_revocation_paths(depot_relay)[0], "r+b") as reserve:
         reserve.seek(-100, os.SEEK_END)
         reserve.write(b"\x0b")
 depot_relay.start()
@@ -47,7 +47,6 @@ depot_relay.kill()
 stop_node(central_relay)
 has_stopped.set()
 filler_thread.join()
-require(not os.path.exists(f"{depot_relay.data_directory}/network/revocations.copy.pem"), "set-up: the disk has taken revocations.copy.pem")
 
 os.remove(filler_path)
 depot_relay.start()

@@ -22,16 +22,7 @@ with open(filler_path, "wb", buffering=0) as filler, contextlib.suppress(OSError
     while not is_control:
         filler.write(bytes(1 << 20))
 command = subprocess.Popen([BINARY, "fleet", "revoke", CA_DIRECTORY, "--name", retired_relay.name, "--api", f"127.0.0.1:{tablet.api_port}"], env=ENVIRONMENT)
-saved_path = f"{relay.data_directory}/network/{'revocations.pem' if is_control else 'reserved-revocations.pem'}"
-
-
-def is_saved() -> bool:
-    with contextlib.suppress(FileNotFoundError), open(saved_path, "rb") as saved:
-        return b"-----END" in saved.read()
-    return False
-
-
-wait_until(is_saved, 30, f"set-up: {saved_path} has the revocation")
+wait_until(lambda: has_saved_revocation(relay, retired_relay.name), 30, "set-up: the relay has saved the revocation")
 relay.kill()
 command.wait()
 stop_node(tablet)

@@ -20,7 +20,7 @@ relay.put("written-after-revocation", "confidential")
 wait_for_convergence([relay, tablet])
 stop_node(relay)
 stop_node(tablet)
-require(paths := glob.glob(f"{tablet.data_directory}/network/revocations*"), "set-up: the tablet has no revocation file")
+require(paths := glob.glob(f"{tablet.data_directory}/control/revocations*"), "set-up: the tablet has no revocation file")
 for path in paths:
     evict_pages(path)
 

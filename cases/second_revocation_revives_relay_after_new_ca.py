@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A relay keeps the revocation of the only other relay in the reserve of a full disk. The fleet changes its CA, which revokes a tablet before space returns, and the relay
+"""A relay keeps the revocation of the only other relay on a full disk. The fleet changes its CA, which revokes a tablet before space returns, and the relay
 restarts. wait=relay must not wait for the revoked relay. TEST_CONTROL=1 leaves out the second revocation."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -22,16 +22,7 @@ with open(filler_path, "wb", buffering=0) as filler, contextlib.suppress(OSError
     while True:
         filler.write(bytes(1 << 20))
 command = subprocess.Popen([BINARY, "fleet", "revoke", CA_DIRECTORY, "--name", retired_relay.name, "--api", f"127.0.0.1:{tablet.api_port}"], env=ENVIRONMENT)
-saved_path = f"{relay.data_directory}/network/reserved-revocations.pem"
-
-
-def is_saved() -> bool:
-    with contextlib.suppress(FileNotFoundError), open(saved_path, "rb") as saved:
-        return b"-----END" in saved.read()
-    return False
-
-
-wait_until(is_saved, 30, f"set-up: {saved_path} has the revocation")
+wait_until(lambda: has_saved_revocation(relay, retired_relay.name), 30, "set-up: the relay has saved the revocation")
 relay.kill()
 command.wait()
 stop_node(tablet)

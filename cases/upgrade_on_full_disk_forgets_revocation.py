@@ -50,7 +50,7 @@ depot_relay.kill()
 stop_node(central_relay)
 has_stopped.set()
 filler_thread.join()
-require(not os.path.exists(f"{depot_relay.data_directory}/network/revocations.copy.pem"), "set-up: the disk has taken revocations.copy.pem")
+require(has_saved_revocation(depot_relay, tablet.name) <= IS_CONTROL, "set-up: the full disk has taken the control file")
 
 os.remove(filler_path)
 depot_relay.start()

@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Damage and recovery
 
+- [Control files](control-files.md)
 - [Damaged and full disks](damage.md)
 - [Disks that never fill for good](disk-space.md)
 - [The only copy of a write](second-copies.md)

@@ -152,6 +152,20 @@ def damage_marker(node, marker):
     return damaged_count
 
 
+def list_revocation_paths(node) -> list[str]:
+    return [f"{node.data_directory}/control/revocations.{index}" for index in range(2)]
+
+
+def has_saved_revocation(node, name: str) -> bool:
+    """Reports whether both files of the control file have the name."""
+    for path in list_revocation_paths(node):
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+            if name.encode() in file.read():
+                continue
+        return False
+    return True
+
+
 def finish_check(failures):
     for failure in failures:
         print("FAULT:", failure, flush=True)

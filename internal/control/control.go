@@ -6,7 +6,6 @@
 package control
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -119,7 +118,7 @@ func (f *File) Save(content []byte) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.content, f.isLost = bytes.Clone(content), false
+	f.content, f.isLost = encoded[headerBytes:], false
 	return nil
 }
 
@@ -135,12 +134,12 @@ func (f *File) writeReplica(target *replica, encoded []byte, mayOverwrite bool) 
 	if needsGrowth || !tryOverwrite() {
 		err := fileutil.MakeDirectory(f.fileSystem, f.directory)
 		if err == nil {
-			err = target.replace(f.fileSystem, encoded, 2*f.spareBytes)
+			err = target.replace(f.fileSystem, encoded, 2*f.spareBytes+len(encoded)/2)
 		}
 		if err != nil && (!needsGrowth || !tryOverwrite()) {
 			return fmt.Errorf("save control file %s: %w", target.path, err)
 		}
 	}
-	target.isIntact = true
+	target.isIntact, target.written = true, encoded
 	return nil
 }

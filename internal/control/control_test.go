@@ -132,7 +132,7 @@ func TestSpareRoomServesAFullDisk(t *testing.T) {
 		isFull = true
 		grown := bytes.Repeat([]byte{1}, size+testSpareBytes)
 		requireNoError(t, openRecord(t, fileSystem).Save(grown))
-		if err := openRecord(t, fileSystem).Save(make([]byte, 10*testSpareBytes)); !errors.Is(err, syscall.ENOSPC) {
+		if err := openRecord(t, fileSystem).Save(make([]byte, 20*testSpareBytes)); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("a save beyond the spare room returned %v", err)
 		}
 		requireContent(t, openRecord(t, fileSystem), grown)
@@ -161,7 +161,8 @@ func TestPowerLossAndWriteErrorsKeepASavedContent(t *testing.T) {
 			})
 			file := openRecord(t, errorfs.Wrap(memory, injector))
 			for step := range 12 {
-				content := bytes.Repeat([]byte{byte(step)}, 1+random.IntN(4*testSpareBytes))
+				previous := allowed[random.IntN(len(allowed))]
+				content := slices.Concat(previous[:random.IntN(len(previous)+1)], bytes.Repeat([]byte{byte(step)}, 1+random.IntN(3*testSpareBytes)))
 				allowed = append(allowed, content)
 				err := file.Save(content)
 				if random.IntN(3) == 0 {

@@ -61,6 +61,8 @@ type replica struct {
 	isNameDurable bool
 	// isIntact says that a crash would leave a valid copy that is no older than the last successful save.
 	isIntact bool
+	// written is the copy that each slot durably has, or nil if that is unknown.
+	written []byte
 }
 
 // readCopies returns the valid copies.
@@ -96,7 +98,7 @@ func (r *replica) getSlotBytes(fileSystem vfs.FS) int {
 	return int(info.Size() / copiesPerReplica)
 }
 
-// overwrite durably writes encoded to each slot of the existing file.
+// overwrite durably makes each slot of the existing file start with encoded. It skips the unchanged prefix of the content, so an append costs little.
 func (r *replica) overwrite(fileSystem vfs.FS, encoded []byte) error {
 	slotBytes := r.getSlotBytes(fileSystem)
 	if len(encoded) > slotBytes {
@@ -112,9 +114,16 @@ func (r *replica) overwrite(fileSystem vfs.FS, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	r.isIntact = false
+	changedOffset := headerBytes
+	for changedOffset < min(len(encoded), len(r.written)) && encoded[changedOffset] == r.written[changedOffset] {
+		changedOffset++
+	}
+	r.isIntact, r.written = false, nil
 	for slot := 0; slot < copiesPerReplica && err == nil; slot++ {
-		_, err = file.WriteAt(slices.Clone(encoded), int64(slot*slotBytes)) // A vfs.File may modify the slice that it is given.
+		// A vfs.File may modify the slice that it is given.
+		if _, err = file.WriteAt(slices.Clone(encoded[:headerBytes]), int64(slot*slotBytes)); err == nil {
+			_, err = file.WriteAt(slices.Clone(encoded[changedOffset:]), int64(slot*slotBytes+changedOffset))
+		}
 	}
 	if err == nil {
 		err = file.SyncData()
@@ -128,6 +137,6 @@ func (r *replica) replace(fileSystem vfs.FS, encoded []byte, spareBytes int) err
 	slot := make([]byte, pageCount*fileutil.PageBytes)
 	copy(slot, encoded)
 	err := fileutil.WriteFile(fileSystem, r.path, slices.Repeat(slot, copiesPerReplica))
-	r.isNameDurable = err == nil
+	r.isNameDurable, r.written = err == nil, nil
 	return err
 }

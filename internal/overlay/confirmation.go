@@ -35,7 +35,7 @@ func (o *Overlay) recordConfirmations(revocations []identity.Revocation) {
 	}
 }
 
-// getUnsavedBuckets returns a bit for each bucket with a revocation that is not yet in both copies. It takes no mutex of the Overlay.
+// getUnsavedBuckets returns a bit for each bucket with a revocation that is not yet saved. It takes no mutex of the Overlay.
 func (o *Overlay) getUnsavedBuckets() uint64 {
 	return o.revocations.Summary().Diff(*o.secretFiles.savedSummary.Load())
 }

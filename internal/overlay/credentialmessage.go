@@ -116,7 +116,7 @@ func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, buckets
 			return nil
 		}
 		// Without that revocation the tablet may prefer its current renewal.
-		if revocation, isRevoked := link.conn.Peer.FindRenewerRevocation(&o.revocations); isRevoked {
+		if revocation, isRevoked := link.conn.Peer.FindRenewerRevocation(o.revocations); isRevoked {
 			frames = append(frames, o.encodeRevocation(revocation))
 		}
 	}

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,9 +63,10 @@ func (o *Overlay) receiveRevocations(link *Link, m credentialMessage) error {
 	if !m.isUnsaved {
 		o.recordConfirmations(revocations)
 	}
-	o.saveReceivedSecrets()
-	if link != nil {
+	saved := o.queueSave()
+	if link != nil && o.IsRevoked(link.PeerName()) {
 		// A peer that has sent its own revocation takes the refusal as the confirmation, so that follows the save.
+		<-saved
 		o.mutex.Lock()
 		o.refuseIfRevoked(link)
 		o.mutex.Unlock()
@@ -169,7 +171,7 @@ func (o *Overlay) receiveRenewal(link *Link, renewal []byte) {
 	if applied {
 		o.endpoint.ClearSessions()
 		o.logger.Info("certificate renewed", "relay", link.PeerName(), "expires", o.config.Credentials.ExpiryTime())
-		o.saveReceivedSecrets()
+		o.queueSave()
 	}
 }
 
@@ -182,7 +184,7 @@ func (o *Overlay) renewCredentialsFile(renewal []byte) error {
 	if err != nil {
 		return err
 	}
-	credentials.SetRevocations(&o.revocations)
+	credentials.SetRevocations(o.revocations)
 	if applied, err := credentials.ApplyRenewal(renewal); !applied {
 		return err
 	}
@@ -196,7 +198,7 @@ func (o *Overlay) renewCredentialsFile(renewal []byte) error {
 // loadRenewal applies the later of the two saved renewals, and marks the other copy as unsaved.
 // It neither applies nor replaces the renewal of another enrolment, which a copied directory may hold.
 func (o *Overlay) loadRenewal() {
-	renewal, err := o.readStateFile(o.getStatePath(renewalFileName))
+	renewal, err := fileutil.ReadFile(cmp.Or(o.config.StateFS, fileutil.Disk), o.getStatePath(renewalFileName))
 	if err == nil {
 		var applied bool
 		if applied, err = o.config.Credentials.ApplyRenewal(renewal); applied {

@@ -81,15 +81,14 @@ func TestAddRevocationReportsDiskFailure(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.startNode("relay", identity.RoleRelay)
 	fleet.Enroll(t, "tablet", identity.RoleTablet)
-	revocation, path := fleet.Revoke(t, "tablet"), relay.getStatePath(RevocationFileName)
-	requireNoError(t, os.Mkdir(path, 0o700))
+	revocation, endFault := fleet.Revoke(t, "tablet"), failRevocationSaves(t, relay)
 	if err := relay.AddRevocation(revocation); err == nil {
 		t.Fatal("AddRevocation succeeded without saving")
 	}
-	requireNoError(t, os.Remove(path))
+	endFault()
 	requireNoError(t, relay.AddRevocation(revocation))
-	if saved, err := os.ReadFile(path); err != nil || !bytes.Equal(saved, revocation) {
-		t.Errorf("the retry saved %q, %v", saved, err)
+	if count := relay.countSavedRevocations(t); count != 1 {
+		t.Errorf("the retry saved %d revocations, expected 1", count)
 	}
 }
 

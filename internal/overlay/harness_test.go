@@ -5,16 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -42,6 +49,8 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 // testNode runs an overlay with a sync layer that records what it is given.
 type testNode struct {
+	// hasWriteErrors fails every write of the revocations.
+	hasWriteErrors atomic.Bool
 	*Overlay
 	name     string
 	settings Config
@@ -109,12 +118,39 @@ func (f testFleet) startNodes(count int, role identity.Role, seeds ...*testNode)
 func (n *testNode) start(t testing.TB) *testNode {
 	t.Helper()
 	n.settings.Credentials = identitytest.LoadCredentials(t, n.settings.CredentialsFile)
+	n.settings.Revocations = n.openRevocations(t)
 	started, err := Start(n.settings)
 	requireNoError(t, err)
 	n.Overlay = started
 	t.Cleanup(func() { n.stop(t) })
 	n.proxy.setTarget(started.Address())
 	return n
+}
+
+func (n *testNode) openRevocations(t testing.TB) *revocation.Store {
+	t.Helper()
+	fileSystem := errorfs.Wrap(fileutil.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if n.hasWriteErrors.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	revocations, err := revocation.Open(revocation.Config{
+		Credentials: n.settings.Credentials, FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
+		ControlDirectory: filepath.Join(n.settings.StateDirectory, "control"), InboxDirectories: []string{n.settings.StateDirectory},
+	})
+	requireNoError(t, err)
+	return revocations
+}
+
+// countSavedRevocations reads a copy of the control file of a running node.
+func (n *testNode) countSavedRevocations(t testing.TB) int {
+	t.Helper()
+	n.secretFiles.mutex.Lock()
+	defer n.secretFiles.mutex.Unlock()
+	clone := &testNode{settings: Config{Credentials: n.settings.Credentials, StateDirectory: t.TempDir()}}
+	requireNoError(t, os.CopyFS(filepath.Join(clone.settings.StateDirectory, "control"), os.DirFS(n.getStatePath("control"))))
+	return len(clone.openRevocations(t).Set.List())
 }
 
 func (n *testNode) stop(t testing.TB) {

@@ -22,20 +22,20 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 )
 
-// Config configures an Overlay. Credentials, StateDirectory and Serve are required.
+// Config configures an Overlay. Credentials, Revocations, StateDirectory and Serve are required.
 type Config struct {
 	Credentials *identity.Credentials
 	// CredentialsFile, if set, is rewritten when a relay renews the certificate.
 	CredentialsFile string
-	// StateDirectory holds known addresses, revocations and the latest renewal.
+	Revocations     *revocation.Store
+	// StateDirectory holds known addresses and the latest renewal.
 	StateDirectory string
-	// ReplacedDirectories are earlier values of StateDirectory that had read errors. Start adds the revocations that are readable in them.
-	ReplacedDirectories []string
-	// StateFS, if set, reads the revocations. It should tell fileutil.ErrReadOutage from a bad sector.
+	// StateFS, if set, reads the renewal. It should tell fileutil.ErrReadOutage from a bad sector.
 	StateFS vfs.FS
 	// ListenAddress accepts connections. Empty accepts none.
 	ListenAddress string
@@ -74,7 +74,7 @@ type Overlay struct {
 	config      Config
 	logger      *slog.Logger
 	endpoint    *transport.Endpoint
-	revocations identity.RevocationSet
+	revocations *identity.RevocationSet
 	// listenAddress and webSocketAddress are empty without their listeners.
 	listenAddress, webSocketAddress string
 
@@ -112,18 +112,19 @@ func Start(config Config) (*Overlay, error) {
 		config.now = time.Now
 	}
 	o := &Overlay{
-		config:     config,
-		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		planSignal: make(chan struct{}, 1),
-		saveSignal: make(chan struct{}, 1),
-		seedsTried: make(chan struct{}),
-		links:      map[string]*Link{},
+		config:      config,
+		revocations: &config.Revocations.Set,
+		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		planSignal:  make(chan struct{}, 1),
+		saveSignal:  make(chan struct{}, 1),
+		seedsTried:  make(chan struct{}),
+		links:       map[string]*Link{},
 
 		confirmations: confirmations{names: map[string]struct{}{}, changed: make(chan struct{})},
 		secretFiles:   secretFiles{retrySignal: make(chan struct{}, 1)},
 	}
 	o.secretFiles.savedSummary.Store(&identity.RevocationSummary{})
-	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
+	o.endpoint = transport.NewEndpoint(config.Credentials, o.revocations, config.now)
 	o.endpoint.EncodeRevocation = o.encodeRevocation
 	route := transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, TrustedRoots: config.TrustedRoots, Seeds: config.Seeds}
 	if err := o.endpoint.SetRoute(route); err != nil {
@@ -132,18 +133,9 @@ func Start(config Config) (*Overlay, error) {
 	if err := fileutil.MakeDirectory(fileutil.Disk, config.StateDirectory); err != nil {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
-	if err := o.loadRevocations(); err != nil {
-		return nil, err
-	}
-	if err := o.loadKeptRevocations(); err != nil {
-		return nil, err
-	}
-	if err := o.loadReserve(); err != nil {
-		return nil, err
-	}
-	config.Credentials.SetRevocations(&o.revocations)
+	config.Credentials.SetRevocations(o.revocations)
 	o.loadRenewal()
-	_ = o.saveSecrets() // It repairs a damaged copy, and logs its error.
+	_ = o.saveSecrets() // It logs its error.
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 
 	// Inbound connections wait for the mutex, so the initial dials come first.
@@ -161,8 +153,8 @@ func Start(config Config) (*Overlay, error) {
 }
 
 func validateConfig(config Config) error {
-	if config.Credentials == nil || config.StateDirectory == "" || config.Serve == nil {
-		return errors.New("overlay.Config needs Credentials, StateDirectory and Serve")
+	if config.Credentials == nil || config.Revocations == nil || config.StateDirectory == "" || config.Serve == nil {
+		return errors.New("overlay.Config needs Credentials, Revocations, StateDirectory and Serve")
 	}
 	for _, seed := range config.Seeds {
 		if err := topology.ValidateAddress(seed); err != nil {

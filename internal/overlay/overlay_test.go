@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/topology"
 )
 
@@ -132,7 +133,7 @@ func TestServeErrorBecomesFailure(t *testing.T) {
 func TestStartRejectsInvalidAddresses(t *testing.T) {
 	t.Parallel()
 	config := newTestFleet(t).prepareNode("tablet", identity.RoleTablet).settings
-	config.Credentials = identitytest.LoadCredentials(t, config.CredentialsFile)
+	config.Credentials, config.Revocations = identitytest.LoadCredentials(t, config.CredentialsFile), &revocation.Store{}
 	for _, address := range []string{"", "127.0.0.1", "127.0.0.1:0", "127.0.0.1:65536", "http://127.0.0.1:1", " 127.0.0.1:1"} {
 		config.Seeds = []string{address}
 		if _, err := Start(config); err == nil || !strings.Contains(err.Error(), "host:port") {

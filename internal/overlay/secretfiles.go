@@ -13,7 +13,7 @@ import (
 // saveRetryInterval is the time between attempts to save revocations or a renewal after a failure.
 const saveRetryInterval = time.Second
 
-// saveWaitTimeout bounds how long links wait for a save, during which they read no further revocation.
+// saveWaitTimeout bounds how long the refusal of a revoked peer waits for the save of its revocation.
 const saveWaitTimeout = time.Second
 
 // saveQueue holds what links have received since the last save began. Its mutex is never held during I/O.
@@ -31,12 +31,8 @@ type secretFiles struct {
 	// retrySignal wakes runSaveRetries.
 	retrySignal chan struct{}
 	// isFailing says that the last call of saveSecrets has left something unsaved.
-	isFailing   atomic.Bool
-	revocations revocationFiles
-	reserve     revocationReserve
-	// markerNames has the names of the marker files.
-	markerNames map[string]bool
-	// savedSummary describes revocations that both copies hold. It is read without the mutex, and is never nil.
+	isFailing atomic.Bool
+	// savedSummary describes revocations that are saved. It is read without the mutex, and is never nil.
 	savedSummary atomic.Pointer[identity.RevocationSummary]
 	// unsavedRenewal is a renewal that the state directory lacks, unsavedCredentials one that the credentials file lacks.
 	unsavedRenewal, unsavedCredentials []byte
@@ -49,14 +45,9 @@ func (o *Overlay) saveSecrets() error {
 	defer files.mutex.Unlock()
 	files.drainQueue()
 	summary := o.revocations.Summary()
-	revocationError := o.saveRevocations()
-	if revocationError != nil {
-		revocationError = errors.Join(revocationError, o.appendToReserve())
-	} else {
+	revocationError := o.config.Revocations.Save()
+	if revocationError == nil {
 		o.confirmSavedRevocations(summary)
-		if errors.Join(o.resetReserve(), o.removeMarkers()) != nil { // Nothing is unsaved, so this is no failure.
-			sendSignal(files.retrySignal)
-		}
 	}
 	err := errors.Join(revocationError, o.saveRenewal())
 	if err != nil {
@@ -79,36 +70,20 @@ func (f *secretFiles) drainQueue() {
 	f.queue.renewal, f.queue.done = nil, nil
 }
 
-// saveReceivedSecrets queues a save and waits for it, so that a healthy disk confirms a revocation with its first answer.
-// On a failing disk it writes only the reserve, since a rewrite of the copies for each frame would slow the link.
-func (o *Overlay) saveReceivedSecrets() {
+// queueSave returns saveQueue.done of a save that starts after the call. The frames that arrive during one save share the next.
+func (o *Overlay) queueSave() <-chan struct{} {
 	queue := &o.secretFiles.queue
 	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
 	if queue.done == nil {
 		ctx, cancel := context.WithTimeout(o.ctx, saveWaitTimeout)
 		queue.done = ctx.Done()
 		o.group.Go(func() {
 			defer cancel()
-			if o.secretFiles.isFailing.Load() {
-				o.saveToReserve()
-			} else {
-				_ = o.saveSecrets() // It logs its error.
-			}
+			_ = o.saveSecrets() // It logs its error.
 		})
 	}
-	done := queue.done
-	queue.mutex.Unlock()
-	<-done
-}
-
-// saveToReserve keeps the unsaved revocations, and leaves the copies and the renewal to runSaveRetries.
-func (o *Overlay) saveToReserve() {
-	files := &o.secretFiles
-	files.mutex.Lock()
-	defer files.mutex.Unlock()
-	files.drainQueue()
-	_ = o.appendToReserve() // The retry repeats it.
-	sendSignal(files.retrySignal)
+	return queue.done
 }
 
 func (o *Overlay) runSaveRetries() {

@@ -22,6 +22,13 @@ type revokedDevices struct {
 	forgotten map[string]bool
 }
 
+// HasForgottenRevokedDevices reports whether replicaStore has a device table that was saved under the CA fleetID, and so needs no Config.PreviouslyRevoked.
+func HasForgottenRevokedDevices(replicaStore *store.Store, fleetID string) bool {
+	value, _ := replicaStore.GetSetting(revokedDevicesSetting) // New reports an error.
+	savedID, _, _ := strings.Cut(string(value), "\n")
+	return savedID == fleetID
+}
+
 // loadRevokedDevices precedes the loading of the device table.
 func (r *Replica) loadRevokedDevices() error {
 	value, err := r.store.GetSetting(revokedDevicesSetting)
