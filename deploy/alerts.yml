@@ -43,7 +43,7 @@ groups:
           summary: "{{ $labels.instance }} is still joining or recovering. dagkv status gives the reason."
 
       - alert: DagkvRelayIsolated
-        expr: dagkv_connected_relays == 0 and on (instance) dagkv_info{role="relay"}
+        expr: dagkv_connected_relays == 0 and on (instance) dagkv_fleet_relays > 1
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -88,7 +88,7 @@ paths:
             Dagkv-Conflicts: {required: true, description: The number of live versions that are not part of the object., schema: {type: integer}}
             Dagkv-Versions: {description: "All live versions, the winner first, separated by commas.", schema: {type: string}}
           content:
-            application/json: {schema: {type: object}}
+            application/json: {schema: {type: object, additionalProperties: true}}
         "304": {description: The ETag matches If-None-Match.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -117,7 +117,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object}}
+          application/json: {schema: {type: object, additionalProperties: true}}
       responses: *writeResponses
 
   /v1/versions/{key}:
@@ -728,7 +728,8 @@ components:
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}
-    Timeout: {description: The wait timed out. A write is saved locally if the error has a block., content: *errorContent}
+    # Generators name a type after each parameter, response and schema, and Timeout is also a parameter.
+    Timeout: {x-go-name: TimedOut, description: The wait timed out. A write is saved locally if the error has a block., content: *errorContent}
     Failure: {description: "A failure of the node: 507 for the disk, else 500.", content: *errorContent}
 
   schemas:
@@ -772,7 +773,7 @@ components:
       required: [key, value, versions]
       properties:
         key: {type: string}
-        value: {type: object, description: "The merged object, without its stamps."}
+        value: {type: object, additionalProperties: true, description: "The merged object, without its stamps."}
         versions: {type: array, items: {type: string}, description: "All live versions, the winner first."}
         conflicts: {type: integer, description: "The number of live versions that are not part of value, when there are any."}
     Operation:
@@ -784,7 +785,7 @@ components:
         value: {type: string}
         value_base64: {type: string, format: byte}
         delete: {type: boolean}
-        patch: {type: object, description: The top-level members to replace. null removes a member.}
+        patch: {type: object, additionalProperties: true, description: The top-level members to replace. null removes a member.}
         ranks: {type: object, description: The ranks of members of patch., additionalProperties: {type: integer, minimum: 0, maximum: 4294967295}}
         if_version: {type: string}
         if_no_versions: {type: boolean}

@@ -111,10 +111,12 @@ func (s *Server) recordFleetHistory(ctx context.Context) {
 // emitFleetMetrics aggregates, because a series per device and relay would be 240,000 series in a full fleet.
 func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
 	counts := map[dagkv.Condition]float64{}
+	var relayCount float64
 	var maxLagBlocks, offlineUnreplicatedBlocks uint64
 	for i := range devices {
 		device := &devices[i]
 		counts[device.Condition]++
+		relayCount += convertBoolean(device.Role == "relay" && device.Condition != dagkv.ConditionRevoked)
 		switch {
 		case device.Condition == dagkv.ConditionRevoked || device.Condition == dagkv.ConditionReconnecting:
 		case device.Condition == dagkv.ConditionUploadOnly:
@@ -127,6 +129,7 @@ func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
 	for _, condition := range fleetview.Conditions {
 		emit("fleet_devices", "Devices of the whole fleet, by condition.", counts[condition], map[string]string{"condition": string(condition)})
 	}
+	emit("fleet_relays", "Relays of the fleet that are not revoked, including this one.", relayCount, nil)
 	emit("fleet_max_lag_blocks", "Greatest lag of a connected device in the fleet.", float64(maxLagBlocks), nil)
 	emit("fleet_offline_unreplicated_blocks", "Writes whose only copy is on an offline device.", float64(offlineUnreplicatedBlocks), nil)
 }
