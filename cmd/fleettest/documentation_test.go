@@ -17,7 +17,8 @@ func TestDocumentedTestsAndScenariosExist(t *testing.T) {
 		if scenarioFile, isScenario := strings.CutPrefix(name, "scenarios/"); isScenario {
 			isDeclared[strings.TrimSuffix(scenarioFile, ".yaml")] = true
 		}
-		isDocument := path.Ext(name) == ".md"
+		// The journal describes the code at the time of each entry, so it may name tests that were deleted since.
+		isDocument := path.Ext(name) == ".md" && !strings.HasPrefix(name, "journal/")
 		if err != nil || !isDocument && !strings.HasSuffix(name, "_test.go") {
 			return err
 		}
