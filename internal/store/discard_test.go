@@ -63,6 +63,6 @@ func TestKnownFaultFailedWriteAppearsIfTheDiskRefusesItsErasure(t *testing.T) {
 	disk.intercept.Store(nil)
 	f.store.settle()
 	if live, err := s.FindVersions([]byte("failed")); err != nil || len(live) == 0 {
-		t.Fatalf("FindVersions = %v, %v, expected the known fault: remove it from the README if it is fixed", live, err)
+		t.Fatalf("FindVersions = %v, %v, expected the known fault: remove it from docs/known-issues.md if it is fixed", live, err)
 	}
 }

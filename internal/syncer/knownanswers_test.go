@@ -11,7 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// These tests show known issues of README.md that give a wrong answer. A failed set-up is still an error.
+// These tests show bugs of docs/known-issues.md that give a wrong answer. A failed set-up is still an error.
 
 func TestKnownFaultDeviceForgesAnAuthor(t *testing.T) {
 	t.Parallel()

@@ -11,7 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
-// These tests show known issues of README.md. A failed set-up is still an error.
+// These tests show bugs of docs/known-issues.md. A failed set-up is still an error.
 
 var expectFailure = knownfault.ExpectFailure
 
@@ -89,7 +89,7 @@ func TestKnownFaultOverwrittenVersionReturnsAfterAnAdoption(t *testing.T) {
 		return len(tablet.listVersions(key)) != expectedCount || !slices.Equal(tablet.listVersions(key), relay.listVersions(key))
 	})
 
-	// The workaround of README.md.
+	// The workaround of docs/known-issues.md.
 	tablet.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 2}, 21, keys...)
 	network.maintainFor(time.Minute)
 	tablet.requireStateOf(relay, keys...)

@@ -10,7 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// These tests show known issues of README.md that stall a node or exceed a limit. A failed set-up is still an error.
+// These tests show bugs of docs/known-issues.md that stall a node or exceed a limit. A failed set-up is still an error.
 
 // countShortConnections connects tablet to relay for connectionBytes at a time, until it has a further block or maxCount is reached.
 func (n *testNetwork) countShortConnections(tablet, relay *testNode, connectionBytes, maxCount int) (count int) {
