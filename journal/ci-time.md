@@ -31,8 +31,8 @@ Eight simulator seeds took 0.1 to 25 s each, and 7 s on average. One defect need
 
 ## The cases
 
-One run of all cases at 47eee03, with 26 jobs at a load average of 20 to 110, had no failure in the 436 results that were read. They took about 14,000 s in sum, much of it waiting.
-CI now runs all but 12 of them. Fourteen long ones start first, and 16 whose verdict is a duration run last, on half as many jobs. Those 16 were chosen by reading, and are model-labelled.
+One run of all cases at 47eee03, with 26 jobs at a load average of 20 to 110, had 429 passes and the 8 expected failures. They took about 14,500 s in sum, much of it waiting.
+CI now runs all but 13 of them. Fourteen long ones start first, and 16 whose verdict is a duration run last, on half as many jobs. Those 16 were chosen by reading, and are model-labelled.
 One run says little about a case that fails once in a hundred.
 
 **Wrong guess.** A few slow tests were expected to bound the race detector's step. The slowest takes under three minutes alone.
