@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 var regenerate = flag.Bool("regenerate", false, "rewrite the transcripts in testdata")
@@ -135,6 +136,7 @@ func TestTranscripts(t *testing.T) {
 				t.Error("the tablet does not have the relay's history")
 			}
 			path, actual := filepath.Join("testdata", name+".txt"), r.text.String()[1:]
+			actual = strings.ReplaceAll(actual, fmt.Sprintf(" revision=%d ", wire.Revision), " ") // A new revision alone changes no transcript.
 			if *regenerate {
 				requireNoError(t, os.WriteFile(path, []byte(actual), 0o600))
 			}
