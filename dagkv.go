@@ -215,7 +215,7 @@ func (n *Node) useStore(use func() error) error {
 		}
 		err := use()
 		if fileutil.IsOutOfDescriptors(err) && !errors.Is(err, ErrStorage) {
-			return store.ErrOutOfDescriptors
+			return fmt.Errorf("%w: %w", ErrBusy, store.ErrOutOfDescriptors)
 		}
 		return n.store.ClassifyError(err)
 	})

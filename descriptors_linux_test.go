@@ -20,8 +20,8 @@ func TestOpenFileLimitIsNotReportedAsDamage(t *testing.T) {
 	_, verifyError := node.Verify(t.Context())
 	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
 	for _, err := range []error{getError, verifyError} {
-		if !errors.Is(err, syscall.EMFILE) || errors.Is(err, dagkv.ErrDamaged) {
-			t.Errorf("error = %v, expected EMFILE and not ErrDamaged", err)
+		if !errors.Is(err, syscall.EMFILE) || !errors.Is(err, dagkv.ErrBusy) || errors.Is(err, dagkv.ErrDamaged) {
+			t.Errorf("error = %v, expected EMFILE and ErrBusy, and not ErrDamaged", err)
 		}
 	}
 	requireValue(t, node, "key", value)

@@ -32,7 +32,7 @@ var (
 	ErrDamaged = store.ErrDamaged
 	// ErrNotRelay is a call on a tablet that only a relay can answer.
 	ErrNotRelay = errors.New("only a relay knows the whole fleet, and this node is a tablet")
-	// ErrBusy is a call that the node refused or ended to stay within its memory budget, or because other writes changed its key. It can be repeated.
+	// ErrBusy is a call that the node refused or ended to stay within its memory budget, for lack of file descriptors, or because other writes changed its key. It can be repeated.
 	ErrBusy = errors.New("node is busy")
 	// ErrStaleTicket is an ErrBusy for an HTTP write that would supersede a version newer than its Ticket, and is not saved.
 	ErrStaleTicket = fmt.Errorf("%w: the ticket is stale", ErrBusy)

@@ -67,7 +67,7 @@ func (n *Node) NotifyNetworkChanged() {
 // LocalNetwork is a network on which mDNS looks for the tablets of a site.
 type LocalNetwork struct {
 	InterfaceIndex int
-	// Prefix has this device's address and the network's length, as in 192.168.1.23/24. mDNS ignores IPv6.
+	// Prefix has this device's address and the network's length, as in 192.168.1.23/24 or fe80::17/64.
 	Prefix netip.Prefix
 }
 

@@ -128,6 +128,9 @@ func (o *Overlay) serveLink(link *Link) {
 		err = o.config.Serve(link.ctx, link)
 	}
 	link.closeSocket()
+	if link.IsOutbound() {
+		link.conn.RecordEnd(err)
+	}
 	link.markServed()
 	close(link.done)
 

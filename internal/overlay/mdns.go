@@ -13,7 +13,7 @@ import (
 
 	"github.com/hashicorp/mdns"
 	"github.com/miekg/dns"
-	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
 
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/topology"
@@ -21,7 +21,6 @@ import (
 
 const (
 	mdnsService        = "_dagkv._tcp"
-	mdnsGroupAddress   = "224.0.0.251:5353"
 	maxMDNSPacketBytes = 9000
 	// mdnsQueryTimeout is how long a query collects answers.
 	mdnsQueryTimeout = 500 * time.Millisecond
@@ -31,23 +30,6 @@ const (
 	// maxMDNSAnswers bounds the answers to one query.
 	maxMDNSAnswers = 256
 )
-
-// LocalNetwork is a network that the listener may accept connections from.
-type LocalNetwork struct {
-	InterfaceIndex int
-	// Prefix holds this node's address and the network's length.
-	Prefix netip.Prefix
-}
-
-// getInterface does not ask the system, which may refuse. The socket options need only the index.
-func (n LocalNetwork) getInterface() *net.Interface { return &net.Interface{Index: n.InterfaceIndex} }
-
-// SetLocalNetworks replaces the system's interfaces for mDNS, unless networks is nil.
-func (o *Overlay) SetLocalNetworks(networks []LocalNetwork) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.suppliedNetworks = networks
-}
 
 // runMDNS answers multicast queries, and sends them while the node has no relay link, until ctx ends, the networks
 // change or a socket fails. A node with a relay answers too, since it may be the only uplink of its site.
@@ -79,7 +61,7 @@ func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 		if !isWithoutRelay {
 			nextQueryTime, interval = time.Time{}, firstMDNSInterval
 		} else if time.Now().After(nextQueryTime) {
-			for _, network := range networks {
+			for _, network := range selectQueriedNetworks(networks) {
 				o.discoverMDNS(ctx, network)
 			}
 			nextQueryTime, interval = time.Now().Add(interval), min(2*interval, maxMDNSInterval)
@@ -88,40 +70,6 @@ func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 			return
 		}
 	}
-}
-
-// listMDNSNetworks returns the IPv4 networks that listenerIP covers.
-func (o *Overlay) listMDNSNetworks(listenerIP net.IP) []LocalNetwork {
-	o.mutex.Lock()
-	networks := slices.Clone(o.suppliedNetworks)
-	o.mutex.Unlock()
-	if networks == nil {
-		networks = o.listSystemNetworks()
-	}
-	return slices.DeleteFunc(networks, func(network LocalNetwork) bool {
-		address := network.Prefix.Addr()
-		return !address.Is4() || !listenerIP.IsUnspecified() && !listenerIP.Equal(address.AsSlice())
-	})
-}
-
-func (o *Overlay) listSystemNetworks() (networks []LocalNetwork) {
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		o.logger.Debug("cannot list network interfaces for mDNS; the app must call SetLocalNetworks", "error", err)
-	}
-	for _, device := range interfaces {
-		const required, excluded = net.FlagUp | net.FlagMulticast, net.FlagLoopback | net.FlagPointToPoint
-		if device.Flags&(required|excluded) != required {
-			continue
-		}
-		addresses, _ := device.Addrs() // An interface that has just vanished has none.
-		for _, address := range addresses {
-			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
-				networks = append(networks, LocalNetwork{device.Index, prefix})
-			}
-		}
-	}
-	return networks
 }
 
 // mdnsSalt keeps a listener on the network from testing guessed device names against a label.
@@ -139,12 +87,11 @@ func (o *Overlay) buildMDNSText(role identity.Role) []string {
 
 // listenMDNS returns a socket of the mDNS group on network, which closes when ctx ends.
 func listenMDNS(ctx context.Context, network LocalNetwork) (*net.UDPConn, error) {
-	group := net.UDPAddrFromAddrPort(netip.MustParseAddrPort(mdnsGroupAddress))
-	socket, err := net.ListenUDP("udp4", group) // For a multicast address it binds the wildcard, and shares the port.
+	socket, options, err := network.listenUDP(network.getGroup()) // For a multicast address it binds the wildcard, and shares the port.
 	if err != nil {
 		return nil, err
 	}
-	if err := ipv4.NewPacketConn(socket).JoinGroup(network.getInterface(), group); err != nil {
+	if err := options.JoinGroup(network.getInterface(), net.UDPAddrFromAddrPort(network.getGroup())); err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
@@ -159,13 +106,17 @@ func (o *Overlay) answerMDNS(socket *net.UDPConn, network LocalNetwork, port int
 	// The arguments are valid, which is all that NewMDNSService checks.
 	service, _ := mdns.NewMDNSService(instance, mdnsService, "", instance+".local.", port,
 		[]net.IP{network.Prefix.Addr().AsSlice()}, o.buildMDNSText(o.config.Credentials.Role))
+	var source []byte
+	if address := network.Prefix.Addr(); address.Is6() { // The system would prefer a temporary address, which the listener may not cover.
+		source = (&ipv6.ControlMessage{Src: address.AsSlice(), IfIndex: network.InterfaceIndex}).Marshal()
+	}
 	for packet := make([]byte, maxMDNSPacketBytes); ; {
 		length, sender, err := socket.ReadFromUDPAddrPort(packet)
 		if err != nil {
 			return
 		}
 		var query dns.Msg
-		if !network.Prefix.Contains(sender.Addr()) || query.Unpack(packet[:length]) != nil || query.Response || query.Opcode != dns.OpcodeQuery {
+		if !network.containsSender(sender.Addr()) || query.Unpack(packet[:length]) != nil || query.Response || query.Opcode != dns.OpcodeQuery {
 			continue
 		}
 		answer := dns.Msg{MsgHdr: dns.MsgHdr{Id: query.Id, Response: true, Authoritative: true}, Compress: true}
@@ -175,7 +126,7 @@ func (o *Overlay) answerMDNS(socket *net.UDPConn, network LocalNetwork, port int
 			}
 		}
 		if reply, err := answer.Pack(); err == nil && len(answer.Answer) > 0 {
-			_, _ = socket.WriteToUDPAddrPort(reply, sender) // The sender asks again.
+			_, _, _ = socket.WriteMsgUDPAddrPort(reply, source, sender) // The sender asks again.
 			o.mdnsPacketCount.Add(2)
 		}
 	}
@@ -198,7 +149,7 @@ func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topolo
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: network.Prefix.Addr().AsSlice()})
+	socket, options, err := network.listenUDP(netip.AddrPortFrom(network.addZone(network.Prefix.Addr()), 0))
 	if err != nil {
 		return nil, err
 	}
@@ -206,14 +157,14 @@ func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topolo
 	ctx, cancel := context.WithTimeout(ctx, mdnsQueryTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if err := ipv4.NewPacketConn(socket).SetMulticastInterface(network.getInterface()); err != nil {
+	if err := options.SetMulticastInterface(network.getInterface()); err != nil {
 		return nil, err
 	}
 	query, err := (&dns.Msg{Question: []dns.Question{{Name: mdnsService + ".local.", Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}).Pack()
 	if err != nil {
 		return nil, err
 	}
-	if _, err := socket.WriteToUDPAddrPort(query, netip.MustParseAddrPort(mdnsGroupAddress)); err != nil {
+	if _, err := socket.WriteToUDPAddrPort(query, network.getGroup()); err != nil {
 		return nil, err
 	}
 	o.mdnsPacketCount.Add(1)
@@ -236,7 +187,7 @@ func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topolo
 // so one can only name its own sender, inside network.
 func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network LocalNetwork) (topology.Member, bool) {
 	var answer dns.Msg
-	if !network.Prefix.Contains(sender) || answer.Unpack(packet) != nil {
+	if !network.containsSender(sender) || answer.Unpack(packet) != nil {
 		return topology.Member{}, false
 	}
 	var found topology.Member

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,14 +18,20 @@ import (
 
 const namespaceVariable = "DAGKV_TEST_NETWORK_NAMESPACE"
 
-// TestMDNS reruns itself in a new network namespace, so that no multicast leaves the test.
-func TestMDNS(t *testing.T) {
+// enterNamespace reruns the test in a new network namespace, so that no multicast leaves it. It returns true in that
+// process, which has the interface "site" and has run the further ip commands.
+func enterNamespace(t *testing.T, commands ...string) bool {
+	t.Helper()
 	t.Parallel()
 	if os.Getenv(namespaceVariable) != "" {
-		checkMDNS(t)
-		return
+		for _, arguments := range slices.Concat([]string{"link set lo up", "link add site type veth peer name switch", "link set switch addrgenmode none"}, commands, []string{"link set switch up", "link set site up"}) {
+			if output, err := exec.CommandContext(t.Context(), "ip", strings.Fields(arguments)...).CombinedOutput(); err != nil {
+				t.Skipf("ip %s: %v: %s", arguments, err, output)
+			}
+		}
+		return true
 	}
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestMDNS$", "-test.v")
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
@@ -38,36 +45,47 @@ func TestMDNS(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+	return false
 }
 
-func checkMDNS(t *testing.T) {
+func startMDNSNode(t *testing.T, fleet testFleet, name string, role identity.Role) *testNode {
 	t.Helper()
-	for _, arguments := range []string{
-		"link set lo up",
-		"link add site type veth peer name switch",
-		"address add 192.0.2.1/24 dev site",
-		"link set switch up",
-		"link set site up",
-	} {
-		if output, err := exec.CommandContext(t.Context(), "ip", strings.Fields(arguments)...).CombinedOutput(); err != nil {
-			t.Skipf("ip %s: %v: %s", arguments, err, output)
-		}
+	node := fleet.prepareNode(name, role)
+	node.settings.ListenAddress, node.settings.AdvertiseAddress, node.settings.DisableMDNS = ":0", "", false
+	return node.start(t)
+}
+
+func TestMDNSOnAnIPv6Network(t *testing.T) {
+	for prefix, command := range map[string]string{"2001:db8:": "address add 2001:db8::1/64 dev site", "fe80:": "address add fe80::1/64 dev site"} {
+		t.Run(strings.Trim(prefix, ":"), func(t *testing.T) {
+			if !enterNamespace(t, command) {
+				return
+			}
+			fleet := newTestFleet(t)
+			first, second := startMDNSNode(t, fleet, "first", identity.RoleTablet), startMDNSNode(t, fleet, "second", identity.RoleTablet)
+			waitForDelivery(t, first, second, "frame")
+			queried := selectQueriedNetworks(first.listMDNSNetworks(net.IPv6unspecified))
+			if len(queried) != 1 || !strings.HasPrefix(queried[0].Prefix.String(), prefix) {
+				t.Errorf("the node queries %v, expected one network in %s", queried, prefix)
+			}
+		})
 	}
-	startNode := func(fleet testFleet, name string, role identity.Role) *testNode {
-		node := fleet.prepareNode(name, role)
-		node.settings.ListenAddress, node.settings.AdvertiseAddress, node.settings.DisableMDNS = ":0", "", false
-		return node.start(t)
+}
+
+func TestMDNS(t *testing.T) {
+	if !enterNamespace(t, "address add 192.0.2.1/24 dev site") {
+		return
 	}
 	fleet := newTestFleet(t)
-	foreign := startNode(newTestFleet(t), "foreign", identity.RoleTablet)
-	first, second := startNode(fleet, "first", identity.RoleTablet), startNode(fleet, "second", identity.RoleTablet)
+	foreign := startMDNSNode(t, newTestFleet(t), "foreign", identity.RoleTablet)
+	first, second := startMDNSNode(t, fleet, "first", identity.RoleTablet), startMDNSNode(t, fleet, "second", identity.RoleTablet)
 	waitForDelivery(t, first, second, "frame")
 
 	// Without the flag the system's list omits the interface, as Android omits all of them.
 	device, err := net.InterfaceByName("site")
 	requireNoError(t, err)
 	requireNoError(t, exec.CommandContext(t.Context(), "ip", "link", "set", "site", "multicast", "off").Run())
-	third := startNode(fleet, "third", identity.RoleTablet)
+	third := startMDNSNode(t, fleet, "third", identity.RoleTablet)
 	for _, node := range []*testNode{first, third} {
 		node.SetLocalNetworks([]LocalNetwork{{device.Index, netip.MustParsePrefix("192.0.2.1/24")}})
 	}
@@ -82,7 +100,7 @@ func checkMDNS(t *testing.T) {
 		time.Sleep(time.Second)
 		return third.countPackets() == packetCount
 	})
-	startNode(fleet, "relay", identity.RoleRelay)
+	startMDNSNode(t, fleet, "relay", identity.RoleRelay)
 	waitForPeers(t, first, "relay")
 	waitForPeers(t, second, "relay")
 	if count := third.countPackets() - packetCount; count > 0 {
@@ -98,7 +116,7 @@ func checkMDNS(t *testing.T) {
 	uplink := fleet.prepareNode("uplink", identity.RoleTablet, remote)
 	uplink.settings.ListenAddress, uplink.settings.AdvertiseAddress, uplink.settings.DisableMDNS = ":0", "", false
 	waitForPeers(t, uplink.start(t), "remote")
-	stranded := startNode(fleet, "stranded", identity.RoleTablet)
+	stranded := startMDNSNode(t, fleet, "stranded", identity.RoleTablet)
 	waitUntil(t, "the stranded tablet has an address", func() bool { return stranded.countAddresses() > 0 })
 }
 

@@ -55,6 +55,10 @@ type addressEntry struct {
 	isConnected bool
 	// isRedialQueued says that the current round of redialLostRelays has yet to dial the address.
 	isRedialQueued bool
+	// briefTimeout, unless it is zero, limits the TCP connect of that dial.
+	briefTimeout time.Duration
+	// hasAccepted says that the last failed dial had its TCP connection.
+	hasAccepted bool
 	// firstRequestTime and lastRequestTime delimit the current series of dial requests for the address. selectionTime is when the tablet last obeyed one.
 	firstRequestTime, lastRequestTime, selectionTime time.Time
 	// dial and extendedDial are the running dials, or nil.
@@ -281,6 +285,12 @@ func resolveAddress(address, remoteAddress string) string {
 			return ""
 		}
 		return net.JoinHostPort(remote.Addr().String(), port)
+	}
+	if ip.Zone() != "" { // The zone names an interface of the peer. The address is of use only on the link to that peer.
+		if remote.Addr().Zone() == "" {
+			return ""
+		}
+		return net.JoinHostPort(ip.WithZone(remote.Addr().Zone()).String(), port)
 	}
 	return address
 }

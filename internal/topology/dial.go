@@ -56,6 +56,8 @@ type Dial struct {
 	isSearch bool
 	// isForLostRelay marks a dial of dialQueuedRelay.
 	isForLostRelay bool
+	// briefTimeout, unless it is zero, is when the planner cancels a dial that has no TCP connection.
+	briefTimeout time.Duration
 	// handshakeDeadline is zero before StartHandshake.
 	handshakeDeadline time.Time
 }
@@ -134,6 +136,7 @@ func (p *Planner) FailDial(now time.Time, dial *Dial, err error) {
 	if dial.isCancelled || entry.isConnected {
 		return
 	}
+	entry.hasAccepted = !dial.handshakeDeadline.IsZero()
 	if transport.IsTimeout(err) && dial.ConnectTimeout == ConnectTimeout<<entry.timeoutDoublings {
 		entry.timeoutDoublings = min(entry.timeoutDoublings+1, maxConnectTimeoutDoublings)
 	}

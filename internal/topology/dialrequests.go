@@ -18,9 +18,13 @@ const (
 	minRequestedTablets = 4
 	// maxRequestedRelays bounds the members of a request. It covers a whole fleet, since the sender cannot tell a live relay from a stopped one.
 	maxRequestedRelays = maxConcurrentDials
-	// Of the addresses that have been requested for longOutage, a tablet dials this many per request, in turn.
+	// Of the addresses that have been requested for longOutage, a tablet makes this many ordinary dials per request, in turn.
 	// A handshake costs more than a failure, and stopped relays must not delay those that answer.
-	maxOldFailingDials, maxOldAnsweringDials = 4, 2
+	maxOldUnconnectedDials, maxOldFailingDials, maxOldAnsweringDials = 2, 4, 2
+	// Each other address whose TCP connect has failed gets a brief dial, so that a route that returns is found in one request.
+	// It ends before the kernel repeats its SYN, unless the round trip to the requesting relay needs longer.
+	minBriefConnectTimeout = 900 * time.Millisecond
+	briefConnectRoundTrips = 3
 	// maxDialRequestGap is the time without a request after which an address counts as newly requested.
 	maxDialRequestGap = 3 * slowRedialDelay
 )
@@ -83,17 +87,22 @@ func (p *Planner) handleDialRequest(sender *Link, members []Member, now time.Tim
 		requested = append(requested, filterSlice(p.book.entries, func(entry *addressEntry) bool { return isListed(entry) && !slices.Contains(requested, entry) })...)
 	}
 	expiryTime := now.Add(slowRedialDelay)
-	for _, entry := range selectRequestedDials(requested, now) {
-		if expiryTime.After(p.relays.lossExpiryTimes[entry.name]) {
-			p.relays.lossExpiryTimes[entry.name], p.relays.nextLostDialTime = expiryTime, now
+	ordinary, brief := selectRequestedDials(requested, now)
+	for index, entry := range slices.Concat(ordinary, brief) {
+		if expiryTime.Before(p.relays.lossExpiryTimes[entry.name]) {
+			continue
+		}
+		p.relays.lossExpiryTimes[entry.name], p.relays.nextLostDialTime = expiryTime, now
+		if entry.briefTimeout = 0; index >= len(ordinary) {
+			entry.briefTimeout = max(minBriefConnectTimeout, briefConnectRoundTrips*sender.report.MinRoundTrip)
 		}
 	}
 }
 
 // selectRequestedDials records a request for the entries, and returns those to dial. It bounds an idle tablet's traffic in a long outage.
-func selectRequestedDials(requested []*addressEntry, now time.Time) (selected []*addressEntry) {
+func selectRequestedDials(requested []*addressEntry, now time.Time) (selected, brief []*addressEntry) {
 	slices.SortStableFunc(requested, func(a, b *addressEntry) int { return a.selectionTime.Compare(b.selectionTime) })
-	var failing, answering []*addressEntry
+	var unconnected, failing, answering []*addressEntry
 	for _, entry := range requested {
 		if now.Sub(entry.lastRequestTime) > maxDialRequestGap {
 			entry.firstRequestTime = now
@@ -102,15 +111,22 @@ func selectRequestedDials(requested []*addressEntry, now time.Time) (selected []
 		switch {
 		case now.Sub(entry.firstRequestTime) < longOutage:
 			selected = append(selected, entry)
+		case entry.failureCount > 0 && !entry.hasAccepted:
+			unconnected = append(unconnected, entry)
 		case entry.failureCount > 0:
 			failing = append(failing, entry)
 		default:
 			answering = append(answering, entry)
 		}
 	}
-	selected = slices.Concat(selected, failing[:min(len(failing), maxOldFailingDials)], answering[:min(len(answering), maxOldAnsweringDials)])
+	ordinaryCount := min(len(unconnected), maxOldUnconnectedDials)
+	selected = slices.Concat(selected, unconnected[:ordinaryCount], failing[:min(len(failing), maxOldFailingDials)], answering[:min(len(answering), maxOldAnsweringDials)])
 	for _, entry := range selected {
 		entry.selectionTime = now
 	}
-	return selected
+	// A round dials all addresses of a relay, so a brief dial would exempt its others from their limit.
+	accepting := slices.Concat(failing, answering)
+	return selected, filterSlice(unconnected[ordinaryCount:], func(entry *addressEntry) bool {
+		return !slices.ContainsFunc(accepting, func(other *addressEntry) bool { return other.name == entry.name })
+	})
 }

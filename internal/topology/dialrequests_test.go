@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -238,14 +237,14 @@ func TestOldDialRequestsShareABudget(t *testing.T) {
 			}
 		}
 	}
-	tablet.dialTimes = nil
-	if requireDialsWithin(10*slowRedialDelay, addresses); len(tablet.dialTimes) > 66 {
-		t.Errorf("the tablet has dialled %d times in 10 rounds, expected at most 66", len(tablet.dialTimes))
+	tablet.synCount, network.handshakeCount = 0, 0
+	if requireDialsWithin(10*slowRedialDelay, addresses); tablet.synCount > 194 || network.handshakeCount > 20 {
+		t.Errorf("10 rounds have cost %d SYNs and %d handshakes, expected at most 194 and 20", tablet.synCount, network.handshakeCount)
 	}
 	requireDialsWithin(time.Minute, network.addSplitRelays("recent-", 10))
 }
 
-func TestKnownFaultOldDialRequestsFindARestoredRouteLate(t *testing.T) {
+func TestOldDialRequestsFindARestoredRoute(t *testing.T) {
 	network := newTestNetwork(t)
 	healTabletRoutes := network.splitRelays()
 	tablet := network.addFollower("tablet")
@@ -260,5 +259,7 @@ func TestKnownFaultOldDialRequestsFindARestoredRouteLate(t *testing.T) {
 	}
 	healTabletRoutes()
 	network.runFor(time.Minute)
-	knownfault.ExpectFailure(t, tablet.book.entriesByAddress["remote:1"].isVerified, "the tablet has not reached the relay within a minute")
+	if !tablet.book.entriesByAddress["remote:1"].isVerified {
+		t.Error("the tablet has not reached the relay within a minute")
+	}
 }

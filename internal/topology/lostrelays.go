@@ -38,6 +38,11 @@ func (p *Planner) redialLostRelays(relays []*Link, now time.Time) {
 		entry.isRedialQueued = (entry.isRedialQueued || isNewRound) && canBridge && entry.isRelay() && p.isLost(entry.name)
 	}
 	p.dialQueuedRelay(now)
+	for _, dial := range p.dials {
+		if dial.briefTimeout > 0 && dial.handshakeDeadline.IsZero() && !dial.isCancelled && p.isDue(dial.startTime.Add(dial.briefTimeout), now) {
+			dial.abort()
+		}
+	}
 }
 
 // dialQueuedRelay starts the next dial of the round. The least recently dialled
@@ -49,6 +54,7 @@ func (p *Planner) dialQueuedRelay(now time.Time) {
 	}
 	if dial := p.dialEntry(slices.MinFunc(queued, compareDialTimes), now); dial != nil {
 		dial.isForLostRelay, dial.entry.isRedialQueued = true, false
+		dial.briefTimeout, dial.entry.briefTimeout = dial.entry.briefTimeout, 0
 		p.relays.nextQueuedDialTime = now.Add(relayDialInterval)
 		p.isDue(p.relays.nextQueuedDialTime, now)
 	}

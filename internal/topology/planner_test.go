@@ -3,6 +3,7 @@ package topology
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -46,6 +47,8 @@ type testNode struct {
 	*Planner
 	running   []*testDial
 	dialTimes []time.Time
+	// synCount counts the SYNs of the dials that have ended. TCP repeats one after 1 s, and doubles that time.
+	synCount int
 }
 
 type testDial struct {
@@ -143,7 +146,13 @@ func (n *testNetwork) finishDial(node *testNode, dial *testDial) bool {
 
 func (n *testNetwork) finishDials() {
 	for _, node := range n.nodes {
-		node.running = slices.DeleteFunc(node.running, func(dial *testDial) bool { return n.finishDial(node, dial) })
+		node.running = slices.DeleteFunc(node.running, func(dial *testDial) bool {
+			hasEnded := n.finishDial(node, dial)
+			if hasEnded {
+				node.synCount += bits.Len(uint(1 + n.now.Sub(dial.startTime)/time.Second))
+			}
+			return hasEnded
+		})
 	}
 }
 

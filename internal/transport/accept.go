@@ -23,6 +23,7 @@ const (
 	maxConcurrentHandshakes = 128
 	// silenceTimeout bounds the wait for a complete ClientHello or WebSocket request. A client
 	// sends either as soon as it has connected, so that takes no round trip, except from slowHosts.
+	// With two of TCP's round trips added, it also bounds each later silence of the handshake.
 	silenceTimeout = 10 * time.Second
 	// handshakeTimeout bounds the TLS handshake and the client's first frame. It covers
 	// retransmissions on a link with a round trip of many seconds.
@@ -112,7 +113,7 @@ type firstFrame struct {
 }
 
 // authenticateClient returns a Conn also after an error, and the caller must close it. The client
-// has firstMessageTimeout for its ClientHello or WebSocket request, and timeout for everything up to its first frame.
+// has firstMessageTimeout for its ClientHello or WebSocket request, two round trips more for each later read, and timeout for everything up to its first frame.
 func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWebSocket bool, handshakes semaphore,
 	firstMessageTimeout, timeout time.Duration,
 ) (_ *Conn, first firstFrame, err error) {
@@ -124,19 +125,24 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 		return conn, first, err
 	}
 	stream := &handshakeStream{Conn: conn.socket, remainingBytes: maxFlightBytes}
+	startSilence := func() {
+		_ = socket.SetWriteDeadline(deadline) // The handshake reports a closed socket.
+		_ = socket.SetReadDeadline(time.Now().Add(min(firstMessageTimeout+2*getRoundTrip(socket), time.Until(deadline))))
+	}
 	if isWebSocket {
 		if conn.webSocket, err = acceptWebSocket(conn.socket); err != nil {
 			return conn, first, err
 		}
 		stream.Conn, conn.remoteAddress = conn.getWebSocketStream(), "ws://"+conn.remoteAddress
-		_ = socket.SetDeadline(deadline) // The handshake reports a closed socket.
+		stream.startSilence = startSilence
 	}
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
 	var protocolError error
 	var outdated *identity.Device
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		protocolError = e.checkOfferedProtocols(hello.SupportedProtos)
-		_ = socket.SetDeadline(deadline) // As above.
+		stream.startSilence = startSilence
+		startSilence()
 		err := handshakes.acquire(ctx)
 		if err == nil {
 			stream.slots, stream.remainingBytes = handshakes, maxFlightBytes
@@ -164,6 +170,7 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 	if err != nil {
 		return conn, first, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
 	}
+	startSilence()
 	first.lane, first.payload, err = conn.Receive()
 	return conn, first, errors.Join(err, socket.SetDeadline(time.Time{}))
 }

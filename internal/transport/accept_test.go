@@ -75,6 +75,19 @@ func TestSilentSocketIsClosedAfterTenSeconds(t *testing.T) {
 	}
 }
 
+func TestStalledHandshakeIsClosedAfterTenSeconds(t *testing.T) {
+	for isWebSocket, message := range map[bool][]byte{false: makeClientHello([]string{Protocol}), true: []byte(upgradeHeader + "\r\n")} {
+		runWithPipes(t, isWebSocket, func(t *testing.T, connect func() net.Conn) {
+			socket, startTime := connect(), time.Now()
+			_, _ = socket.Write(message)
+			_, _ = io.Copy(io.Discard, socket)
+			if elapsed := time.Since(startTime); elapsed != 10*time.Second {
+				t.Errorf("isWebSocket=%v: the socket was closed after %v; expected 10s", isWebSocket, elapsed)
+			}
+		})
+	}
+}
+
 func TestStalledHandshakesDoNotDelayOthers(t *testing.T) {
 	runWithPipes(t, false, func(t *testing.T, connect func() net.Conn) {
 		hello, startTime := makeClientHello([]string{Protocol}), time.Now()

@@ -29,25 +29,39 @@ func (e *Endpoint) dialTCP(ctx context.Context, address string, connectTimeout t
 			return nil, err
 		}
 	}
+	var targets []string
+	for _, host := range hosts {
+		targets = append(targets, net.JoinHostPort(host, port))
+	}
+	e.addressOrder.sortAddresses(targets)
+	socket, err := dialFirst(ctx, targets, connectTimeout)
+	if err == nil && len(targets) > 1 {
+		e.addressOrder.recordConnect(socket.RemoteAddr().String())
+	}
+	return socket, err
+}
+
+// dialFirst starts the attempts in the order of targets, and returns the first connection.
+func dialFirst(ctx context.Context, targets []string, connectTimeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attemptResult struct {
 		socket net.Conn
 		err    error
 	}
-	results := make(chan attemptResult, len(hosts))
+	results := make(chan attemptResult, len(targets))
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1} // The sync layer sends keepalives.
 	var winner net.Conn
 	var lastError error
-	for runningCount := 0; runningCount > 0 || len(hosts) > 0; {
+	for runningCount := 0; runningCount > 0 || len(targets) > 0; {
 		var nextAttempt <-chan time.Time
-		if len(hosts) > 0 {
-			target := net.JoinHostPort(hosts[0], port)
+		if len(targets) > 0 {
+			target := targets[0]
 			go func() {
 				socket, err := dialer.DialContext(ctx, "tcp", target)
 				results <- attemptResult{socket, err}
 			}()
-			hosts, runningCount, nextAttempt = hosts[1:], runningCount+1, time.After(connectionAttemptDelay)
+			targets, runningCount, nextAttempt = targets[1:], runningCount+1, time.After(connectionAttemptDelay)
 		}
 		select {
 		case <-nextAttempt:
@@ -60,7 +74,7 @@ func (e *Endpoint) dialTCP(ctx context.Context, address string, connectTimeout t
 					lastError = result.err
 				}
 			case winner == nil:
-				winner, hosts = result.socket, nil
+				winner, targets = result.socket, nil
 				cancel()
 			default:
 				_ = result.socket.Close()

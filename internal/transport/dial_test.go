@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +55,49 @@ func TestConnectTimeoutStartsAfterResolution(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = socket.Close()
+}
+
+func TestDialPrefersTheAddressWhoseConnectionWorked(t *testing.T) {
+	t.Parallel()
+	first, err := Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	_, port, _ := net.SplitHostPort(first.Addr().String())
+	second, err := Listen(t.Context(), "127.0.0.2:"+port)
+	if err != nil {
+		t.Skipf("the system has no second loopback address: %v", err)
+	}
+	defer second.Close()
+	client := createEndpoint(t, identitytest.NewFleet(t), "tablet", identity.RoleTablet)
+	client.resolver = newDelayedResolver(0, "127.0.0.1", "127.0.0.2")
+	previous := ""
+	for index, step := range []struct {
+		isSameAddress bool
+		receivedBytes uint64
+		err           error
+	}{
+		{false, 0, io.EOF},
+		{false, provenBytes, io.EOF},
+		{true, provenBytes, nil},
+		{true, provenBytes, os.ErrDeadlineExceeded},
+		{false, provenBytes - 1, io.EOF},
+		{false, 0, nil},
+	} {
+		socket, err := client.dialTCP(t.Context(), "relay.test.:"+port, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn, _ := client.prepareConn(socket)
+		if (conn.RemoteAddress() == previous) != step.isSameAddress {
+			t.Fatalf("dial %d used %s after %s, expected isSameAddress=%v", index, conn.RemoteAddress(), previous, step.isSameAddress)
+		}
+		previous = conn.RemoteAddress()
+		conn.socket.own.received.Store(step.receivedBytes)
+		_ = conn.Close()
+		conn.RecordEnd(step.err)
+	}
 }
 
 // forwardSlowly copies up to 2,000 bytes at a time, each after delay.

@@ -47,6 +47,7 @@ type Endpoint struct {
 	sessions      atomic.Pointer[tls.ClientSessionCache]
 	total         byteCounters
 	resolver      *net.Resolver
+	addressOrder  addressOrder
 	route         Route
 	// proxy is nil while every dial is direct.
 	proxy atomic.Pointer[proxyChoice]

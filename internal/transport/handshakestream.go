@@ -14,6 +14,8 @@ var errFlightTooLarge = fmt.Errorf("%w: its TLS handshake messages exceed %d byt
 // handshakeStream limits what an unauthenticated client can make the server hold. Only the reading goroutine uses its fields.
 type handshakeStream struct {
 	net.Conn
+	// startSilence, if set, precedes each read.
+	startSilence    func()
 	isAuthenticated bool
 	remainingBytes  int
 	// slots is set while the handshake holds one of them.
@@ -27,6 +29,9 @@ func (s *handshakeStream) Read(buffer []byte) (int, error) {
 	s.releaseSlot() // A client that stalls must not keep others waiting.
 	if s.remainingBytes == 0 {
 		return 0, errFlightTooLarge
+	}
+	if s.startSilence != nil {
+		s.startSilence()
 	}
 	count, err := s.Conn.Read(buffer[:min(len(buffer), s.remainingBytes)])
 	s.remainingBytes -= count
