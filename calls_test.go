@@ -139,6 +139,14 @@ func TestImportSavesEverythingBeforeAnError(t *testing.T) {
 		{repeated, nil, dagkv.ErrInvalid, 0, 0, 0},
 		{repeated, nil, dagkv.ErrTooLarge, dagkv.MaxBatchOperations + 1, 0, 0},
 	} {
+		// An import skips the values that a previous one has written.
+		var deletes []dagkv.Operation
+		for record, err := range node.Scan(t.Context(), dagkv.ScanOptions{}) {
+			requireNoError(t, err)
+			deletes = append(deletes, dagkv.Operation{Key: record.Key, Delete: true})
+		}
+		_, err := node.Import(t.Context(), yieldOperations(deletes, nil), dagkv.MaxBatchOperations)
+		requireNoError(t, err)
 		before := node.Status().MergedBlocks
 		saved, err := node.Import(t.Context(), yieldOperations(test.operations, test.readError), test.batchSize)
 		if blockCount := node.Status().MergedBlocks - before; saved != test.savedCount || !errors.Is(err, test.expected) || blockCount != test.blockCount {

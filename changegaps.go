@@ -115,16 +115,19 @@ func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.
 			if lineBytes += size; lineBytes < gapLineBytes {
 				continue
 			}
-			if !f.yield(line, nil) {
-				return errIterationStopped
+			// An error may end the gap from here on, when the consumer has discarded its keys, or has received its first ones.
+			f.cursor.needsReset = !scope.hasMarkers
+			if err := f.yieldChange(ctx, line); err != nil {
+				return err
 			}
 			line, lineBytes, hasLine = Change{Gap: true}, 0, true
-			// An error may end the gap here, when the consumer has discarded its keys, or has received its first ones.
-			f.cursor.needsReset = !scope.hasMarkers
 		}
 	}
-	if (lineBytes > 0 || !hasLine) && !f.yield(line, nil) {
-		return errIterationStopped
+	if lineBytes > 0 || !hasLine {
+		f.cursor.needsReset = !scope.hasMarkers
+		if err := f.yieldChange(ctx, line); err != nil {
+			return err
+		}
 	}
 	f.cursor.needsReset = false
 	f.blockCount++

@@ -35,12 +35,17 @@ type ChangeOptions struct {
 	Follow bool
 	// Gaps continues where this replica does not store blocks, instead of failing with ErrCursorExpired. A gap counts as one block.
 	Gaps bool
+	// Raw reports the stored bytes of documents, and no merges.
+	Raw bool
 	// WaitTimeout limits the wait of a replica that is behind Since, or is fetching the blocks after it. Zero means no limit.
 	WaitTimeout time.Duration
 }
 
-// Change is a block, or a part of a gap, or else has only a Cursor.
+// Change is a block, a part of a gap, or a merged document, or else has only a Cursor.
 type Change struct {
+	// Merged says that this has only one Operation, without Supersedes: the current merge of a document that the preceding block or gap has changed,
+	// with the version of its winner. So a mirror that keeps the greatest version of each key also replaces an equal one.
+	Merged bool
 	// Gap says that this stands for blocks that are not stored. It has only Purges and Operations, which may be none:
 	// versions that those blocks wrote and that are still live, without Supersedes.
 	Gap bool
@@ -56,7 +61,7 @@ type Change struct {
 	Cursor string
 }
 
-// ChangeOperation is one write of a key, whether or not it became the winner.
+// ChangeOperation is one write of a key, whether or not it became the winner. The value of a patch is the whole document, without its stamps.
 type ChangeOperation struct {
 	Key     string
 	Value   []byte
@@ -105,6 +110,8 @@ type changeFeed struct {
 	traversal  *dag.Traversal
 	blockCount int
 	cursorTime time.Time
+	// hasStampedValues says that the feed has reported a patch.
+	hasStampedValues bool
 }
 
 func (f *changeFeed) resolveCursor(ctx context.Context) error {
@@ -227,7 +234,7 @@ func (f *changeFeed) streamView(ctx context.Context, view *store.View) error {
 			if f.traversal.MayListCoveredBlocks() && f.options.Gaps && view.Purges.Exist() {
 				f.cursor.needsReset = true
 			}
-			err = f.streamPack(visit)
+			err = f.streamPack(ctx, visit)
 		case f.cursor.needsReset:
 			err = f.streamGap(ctx, store.Hole{}, store.Fill{})
 		default:
@@ -253,7 +260,7 @@ func (f *changeFeed) waitForBlocks(ctx context.Context, view *store.View) error 
 	return err
 }
 
-func (f *changeFeed) streamPack(visit dag.Visit) error {
+func (f *changeFeed) streamPack(ctx context.Context, visit dag.Visit) error {
 	source := visit.Source
 	for _, index := range visit.Indexes {
 		if f.isAtLimit() {
@@ -263,11 +270,13 @@ func (f *changeFeed) streamPack(visit dag.Visit) error {
 		if err != nil {
 			return err
 		}
-		if f.cursor.advance(source, index); change.Block != "" {
-			if f.blockCount++; !f.yield(change, nil) {
-				return errIterationStopped
+		if change.Block != "" {
+			if err := f.yieldChange(ctx, change); err != nil {
+				return err
 			}
+			f.blockCount++
 		}
+		f.cursor.advance(source, index)
 	}
 	return f.repeatCursor(backlogCursorInterval)
 }

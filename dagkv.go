@@ -58,6 +58,7 @@ type Node struct {
 	estimator     progress.Estimator
 	readBudget    *readBudget
 	patchQueue    patchQueue
+	patchWriters  *patchWriters
 	directories   subdirectories
 	revocations   *revocation.Store
 
@@ -116,7 +117,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
-	n.syncMode = options.SyncMode
+	n.syncMode, n.patchWriters = options.SyncMode, newPatchWriters()
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)

@@ -31,8 +31,9 @@ func expectDocument(t *testing.T, node *dagkv.Node, key, value string, versionCo
 		t.Fatalf("key %s has %.200s with %d versions and %d conflicts, expected %.200s with %d and %d",
 			key, document.Value, len(document.Versions), document.ConflictCount, value, versionCount, conflictCount)
 	}
-	if scanned := scanDocuments(t, node, dagkv.ScanOptions{Prefix: key, Limit: 1}); !reflect.DeepEqual(scanned, []dagkv.Document{document}) {
-		t.Fatalf("the scan of key %s differs from its document: %.200v", key, scanned)
+	expected := []dagkv.Document{{Key: key, Value: document.Value, Versions: document.Versions, ConflictCount: conflictCount}}
+	if scanned := scanDocuments(t, node, dagkv.ScanOptions{Prefix: key, Limit: 1}); !reflect.DeepEqual(scanned, expected) || len(document.Conflicts) != conflictCount {
+		t.Fatalf("the scan or the %d conflicts of key %s differ from its document", len(document.Conflicts), key)
 	}
 	return document
 }
@@ -83,21 +84,24 @@ func TestConcurrentPatchesMerge(t *testing.T) {
 		patchDocument(t, relay, "created", `{"b":2}`, nil)
 	})
 	const merged = `{"status":"completed","priority":3,"id":12345678901234567890}`
-	expectDocument(t, tablet, "order", merged, 2, 0)
+	expectDocument(t, tablet, "order", merged, 2, 2)
 	expectDocument(t, tablet, "created", `{"b":2,"a":1}`, 2, 0)
-	document := expectDocument(t, relay, "order", merged, 2, 0)
-	if record, err := relay.Get(t.Context(), "order"); err != nil || !strings.HasPrefix(string(record.Value), `{"status":"on site"`) {
-		t.Errorf("Get = %s, %v, expected the winner without a merge", record.Value, err)
+	document := expectDocument(t, relay, "order", merged, 2, 2)
+	if record, err := relay.Get(t.Context(), "order"); err != nil || string(record.Value) != merged || record.ConflictCount != 2 {
+		t.Errorf("Get = %s, %v, expected the merge with 2 conflicts", record.Value, err)
+	}
+	if record, err := relay.GetRaw(t.Context(), "order"); err != nil || !strings.HasPrefix(string(record.Value), `{"status":"on site"`) {
+		t.Errorf("GetRaw = %s, %v, expected the winner without a merge", record.Value, err)
 	}
 
 	reopen := dagkv.Operation{Key: "order", Patch: []byte(`{"status":"assigned"}`)}
 	expectApplyError(t, relay, dagkv.ErrConditionFailed, reopen, dagkv.Operation{Key: "index"})
-	reopen.Ranks, reopen.IfVersions = map[string]uint32{"status": 6}, document.Versions[:1]
+	reopen.Ranks, reopen.IfVersions = map[string]uint32{"status": 1}, document.Versions[:1]
 	expectApplyError(t, relay, dagkv.ErrConditionFailed, reopen)
 	reopen.IfVersions = document.Versions
 	_, err := relay.Apply(t.Context(), []dagkv.Operation{reopen})
 	requireNoError(t, err)
-	expectDocument(t, relay, "order", strings.Replace(merged, "completed", "assigned", 1), 1, 0)
+	expectDocument(t, relay, "order", strings.Replace(merged, "completed", "assigned", 1), 1, 1)
 }
 
 func TestOnlyVersionsOfOneOriginMerge(t *testing.T) {
@@ -130,6 +134,18 @@ func TestOnlyVersionsOfOneOriginMerge(t *testing.T) {
 	if documents := scanDocuments(t, tablet, dagkv.ScanOptions{}); len(documents) != 2 {
 		t.Errorf("the scan has %d documents, expected 2", len(documents))
 	}
+
+	// Only a caller who has read the versions that do not merge supersedes them.
+	for key, value := range map[string]string{"deleted": `{"a":1}`, "replaced": `{"status":"new","a":1}`} {
+		patchDocument(t, tablet, key, `{"a":1}`, nil)
+		document := expectDocument(t, tablet, key, value, 2, 1)
+		if conflict := document.Conflicts[0]; conflict.Path != "" || string(conflict.Value) != `{"status":"completed"}` || conflict.Version != document.Versions[1] {
+			t.Errorf("key %s has the conflict %+v, expected the tablet's version", key, conflict)
+		}
+		_, err := tablet.Apply(t.Context(), []dagkv.Operation{{Key: key, Patch: []byte(`{}`), IfVersions: document.Versions}})
+		requireNoError(t, err)
+		expectDocument(t, tablet, key, value, 1, 0)
+	}
 }
 
 // A snapshot leaves values only in the index, so a scan cannot fall back to the log when it reads the losers after the winner.
@@ -150,7 +166,7 @@ func TestScanMergesVersionsFromASnapshot(t *testing.T) {
 
 func TestRefusedPatchesWriteNothing(t *testing.T) {
 	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
-	patch, largeText := []byte(`{"a":1}`), strings.Repeat("x", dagkv.MaxValueBytes-100)
+	patch, largeText := []byte(`{"a":1}`), strings.Repeat("x", dagkv.MaxValueBytes-150)
 	putValue(t, node, "text", "open")
 	var largeBatch []dagkv.Operation
 	for i := range 5 {
@@ -169,10 +185,6 @@ func TestRefusedPatchesWriteNothing(t *testing.T) {
 	expectApplyError(t, node, dagkv.ErrConditionFailed, dagkv.Operation{Key: "new", Patch: patch}, dagkv.Operation{Key: "text", IfAbsent: true})
 	expectApplyError(t, node, dagkv.ErrTooLarge, dagkv.Operation{Key: "large0", Patch: []byte(`{"more":"` + largeText[:60] + `"}`)})
 	expectApplyError(t, node, dagkv.ErrTooLarge, largeBatch...)
-	_, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) { yield(largeBatch[0], nil) }, 1)
-	if !errors.Is(err, dagkv.ErrInvalid) {
-		t.Errorf("the import of a patch returned %v, expected ErrInvalid", err)
-	}
 }
 
 func TestMergeAboveTheValueLimitCanBeReadAndShrunk(t *testing.T) {

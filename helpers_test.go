@@ -98,7 +98,7 @@ func importChain(t *testing.T, node *dagkv.Node, prefix string, count int) {
 	t.Helper()
 	_, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
 		for i := range count {
-			if !yield(dagkv.Operation{Key: fmt.Sprintf("%s%07d", prefix, i), Value: fmt.Appendf(nil, "value %d", i)}, nil) {
+			if !yield(dagkv.Operation{Key: fmt.Sprintf("%s%07d", prefix, i), Value: fmt.Appendf(nil, "value %d", i), Overwrite: true}, nil) {
 				return
 			}
 		}

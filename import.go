@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/store"
@@ -17,9 +20,11 @@ const (
 	importGroupOperations = 2048
 )
 
-// Import writes operations in order, batchSize of them per block, or fewer where
-// MaxBatchBytes requires it. Of two operations on one key the later wins. It
-// returns how many are on stable storage: after an error, all before the failed one.
+// Import writes operations in order, batchSize of them per block, or fewer where MaxBatchBytes or a patch of a repeated key requires it.
+// Of two operations on one key the later wins. It returns how many are on stable storage or skipped: after an error, all before the failed one.
+//
+// An import hides no edit. It skips a value that the key already has, or on which its patches build, and fails with ErrConditionFailed
+// at any other put or delete of a patched key. Operation.Previous writes only what has changed, and Operation.Overwrite replaces the key.
 func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error], batchSize int) (saved int, err error) {
 	if batchSize < 1 {
 		return 0, fmt.Errorf("%w: batch size %d is below 1", ErrInvalid, batchSize)
@@ -30,7 +35,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	if err := n.useData(ctx, func() error { return nil }); err != nil {
 		return 0, err
 	}
-	im := &importer{node: n, batchSize: batchSize, raceGuard: n.newRaceGuard(ctx), indexes: make(map[string]int)}
+	im := &importer{node: n, batchSize: batchSize, raceGuard: n.newRaceGuard(ctx)}
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			err = im.add(ctx, operation)
@@ -39,32 +44,25 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 			break
 		}
 	}
-	im.endBatch(ctx)
 	// A failed commit concerns an earlier operation than a failure of the input.
 	err = cmp.Or(im.commit(ctx), im.wait(), err)
 	return im.saved, err
 }
 
-// importer reads the next group of blocks while the previous one commits.
+// importer reads the next group of rows while the previous one commits.
 type importer struct {
 	node      *Node
 	batchSize int
 	raceGuard *store.RaceGuard
 
-	batch                  []Operation
-	indexes                map[string]int
-	batchCount, batchBytes int
+	// rows is the group that is being read. batchCount and batchBytes describe its last batch.
+	rows                               []Operation
+	groupBytes, batchCount, batchBytes int
 
-	writes []*store.Write
-	// counts[i] is the number of imported operations that writes[i] stands for.
-	counts                 []int
-	groupCount, groupBytes int
-	// keys has the key of each operation of writes.
-	keys []string
-
-	// committed receives the result of the commit in progress, which updates saved.
+	// committed receives the result of the commit in progress, which updates saved and ownBlocks.
 	committed chan error
 	saved     int
+	ownBlocks importedBlocks
 	failed    bool
 }
 
@@ -75,71 +73,89 @@ func (im *importer) add(ctx context.Context, operation Operation) error {
 	if operation.isConditional() {
 		return fmt.Errorf("%w: an import has no conditional operations", ErrInvalid)
 	}
-	if operation.isPatch() {
-		return fmt.Errorf("%w: an import has no patches; use a batch", ErrInvalid)
+	if err := operation.preparePut(); err != nil {
+		return err
 	}
-	size := len(operation.Key) + len(operation.Value)
+	size := len(operation.Key) + len(operation.Value) + len(operation.Patch)
 	if im.batchCount == im.batchSize || im.batchBytes+size > MaxBatchBytes {
-		if im.endBatch(ctx); im.groupBytes >= importGroupBytes || im.groupCount >= importGroupOperations {
+		if im.batchCount, im.batchBytes = 0, 0; im.groupBytes >= importGroupBytes || len(im.rows) >= importGroupOperations {
 			if err := im.commit(ctx); err != nil {
 				return err
 			}
 		}
 	}
-	operation.Value = bytes.Clone(operation.Value) // The iterator may reuse its buffer.
-	if index, repeated := im.indexes[operation.Key]; repeated {
-		im.batch[index] = operation
-	} else {
-		im.indexes[operation.Key], im.batch = len(im.batch), append(im.batch, operation)
+	// The iterator may reuse its buffers.
+	if operation.Value = bytes.Clone(operation.Value); operation.isPatch() {
+		operation.Patch, operation.Previous, size = bytes.Clone(operation.Patch), bytes.Clone(operation.Previous), size+len(operation.Previous)
+		operation.Ranks, operation.Add, operation.Replace = maps.Clone(operation.Ranks), maps.Clone(operation.Add), slices.Clone(operation.Replace)
 	}
-	im.batchCount++
-	im.batchBytes += size
+	im.rows = append(im.rows, operation)
+	im.groupBytes, im.batchCount, im.batchBytes = im.groupBytes+size, im.batchCount+1, im.batchBytes+size
 	return nil
 }
 
-func (im *importer) endBatch(ctx context.Context) {
-	if im.batchCount == 0 {
-		return
-	}
-	write := im.node.makeWrite(im.batch, getWriteTime(ctx))
-	write.AllowsRepeats = true
-	im.writes, im.counts = append(im.writes, write), append(im.counts, im.batchCount)
-	im.keys = appendLimitedKeys(im.keys, im.batch)
-	im.groupCount += im.batchCount
-	im.groupBytes += im.batchBytes
-	im.batch, im.batchCount, im.batchBytes = im.batch[:0], 0, 0
-	clear(im.indexes)
-}
-
-// commit starts writing the finished batches, once the previous group is saved.
+// commit starts writing the rows, once the previous group is saved.
 func (im *importer) commit(ctx context.Context) error {
+	rows := im.rows
+	im.rows, im.groupBytes = make([]Operation, 0, len(rows)), 0
+	// Most imports write new keys, so the first plan reads none, and can run while the previous group commits.
+	plan := im.planRows(ctx, rows, false)
 	_ = im.node.useStore(func() error { // The write reports a closed node.
-		im.node.store.PrefetchVersions(im.writes)
+		im.node.store.PrefetchVersions(plan.writes)
 		return nil
 	})
-	if err := im.wait(); err != nil || im.failed || len(im.writes) == 0 {
+	if err := im.wait(); err != nil || im.failed || len(rows) == 0 {
 		return err
 	}
-	writes, counts, committed := im.writes, im.counts, make(chan error, 1)
-	im.writes, im.counts, im.groupCount, im.groupBytes, im.committed = nil, nil, 0, 0, committed
-	commitTime, release := im.node.reserveVersions(im.keys)
-	im.keys = nil
+	committed := make(chan error, 1)
+	im.committed = committed
+	commitTime, release := im.node.reserveVersions(appendLimitedKeys(nil, rows))
 	go func() {
 		im.node.waitForCommitTime(ctx, commitTime)
-		err := im.node.useData(ctx, func() error {
-			err := im.node.writeToStore(ctx, im.raceGuard, writes)
-			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {
-				im.saved += counts[i]
-			}
-			return err
-		})
-		for _, write := range writes {
-			time.Sleep(time.Until(write.ReturnTime))
-		}
+		err := im.writeRows(ctx, rows, plan)
 		release()
 		committed <- err
 	}()
 	return nil
+}
+
+// writeRows commits plan, and then further plans for the rows that it has omitted, or whose keys were not as it expected.
+func (im *importer) writeRows(ctx context.Context, rows []Operation, plan *importPlan) error {
+	for ; ; plan = im.planRows(ctx, rows, true) {
+		var err error
+		count := plan.rowCount
+		if len(plan.writes) > 0 {
+			count, err = im.writePlan(ctx, plan)
+		}
+		im.saved, rows = im.saved+count, rows[count:]
+		if err == nil {
+			err = plan.failure
+		} else if errors.Is(err, ErrConditionFailed) {
+			err = nil
+		}
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+	}
+}
+
+// writePlan returns the number of rows before the first write that has failed.
+func (im *importer) writePlan(ctx context.Context, plan *importPlan) (rowCount int, err error) {
+	im.ownBlocks.pending = plan.putWrites
+	err = im.node.useData(ctx, func() error {
+		err := im.node.writeToStore(ctx, im.raceGuard, plan.writes)
+		if failed := slices.IndexFunc(plan.writes, func(write *store.Write) bool { return write.Err != nil }); failed >= 0 {
+			rowCount = plan.firstRows[failed]
+		} else {
+			rowCount = plan.rowCount
+		}
+		return err
+	})
+	im.ownBlocks.addPending()
+	for _, write := range plan.writes {
+		time.Sleep(time.Until(write.ReturnTime))
+	}
+	return rowCount, err
 }
 
 func (im *importer) wait() error {

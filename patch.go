@@ -17,43 +17,76 @@ const maxPatchAttempts = 64
 
 var errNeedsPatchSlot = errors.New("the patched values exceed smallDocumentBytes, and no slot is free")
 
-func (o *Operation) isPatch() bool { return o.Patch != nil }
+func (o *Operation) isPatch() bool { return o.Patch != nil || o.Previous != nil || len(o.Add) > 0 }
 
 // parsePatch returns nil for an operation that is not a patch.
 func (o *Operation) parsePatch() (*document.Patch, error) {
+	options := document.PatchOptions{Object: o.Patch, Ranks: o.Ranks, Replace: o.Replace, Add: o.Add, Previous: o.Previous}
 	switch {
-	case !o.isPatch() && len(o.Ranks) > 0:
-		return nil, fmt.Errorf("%w: key %.64q has ranks and no patch", ErrInvalid, o.Key)
+	case o.Delete && (o.isPatch() || len(o.Ranks) > 0):
+		return nil, fmt.Errorf("%w: the delete of key %.64q also has a patch, an addition, a previous value or ranks", ErrInvalid, o.Key)
+	case o.Patch == nil && len(o.Replace) > 0:
+		return nil, fmt.Errorf("%w: key %.64q has paths to replace and no patch", ErrInvalid, o.Key)
 	case !o.isPatch():
 		return nil, nil //nolint:nilnil // A nil patch marks a put or a delete.
-	case o.Delete || len(o.Value) > 0:
-		return nil, fmt.Errorf("%w: the patch of key %.64q also has a value or a delete", ErrInvalid, o.Key)
-	case len(o.Patch) > MaxValueBytes:
-		return nil, fmt.Errorf("%w: patch has %d bytes, limit %d", ErrTooLarge, len(o.Patch), MaxValueBytes)
+	case o.Patch == nil && o.Previous != nil:
+		options.Object, options.IsWhole = append([]byte{}, o.Value...), true
+	case len(o.Value) > 0:
+		return nil, fmt.Errorf("%w: the patch of key %.64q also has a value", ErrInvalid, o.Key)
 	}
-	patch, err := document.ParsePatch(o.Patch, o.Ranks)
+	if sizeBytes := max(len(o.Patch), len(o.Previous)); sizeBytes > MaxValueBytes {
+		return nil, fmt.Errorf("%w: patch has %d bytes, limit %d", ErrTooLarge, sizeBytes, MaxValueBytes)
+	}
+	patch, err := document.ParsePatch(options)
 	if err != nil {
 		return nil, fmt.Errorf("%w: key %.64q: %w", ErrInvalid, o.Key, err)
 	}
 	return patch, nil
 }
 
-// patchBatch turns each patch of a batch into a put of the whole document, on condition that the key's versions are those that it read.
-type patchBatch struct {
-	node       *Node
-	operations []Operation
-	// startTime dates the batch and its stamps, so that a wait does not make them newer than a write that starts meanwhile.
+// preparePut gives a put of a document its ranks and a new origin. It changes no other operation.
+func (o *Operation) preparePut() error {
+	if o.Delete || o.isPatch() {
+		return nil
+	}
+	value, err := document.PreparePut(o.Value, o.Ranks, time.Now().UnixMilli(), MaxValueBytes)
+	switch {
+	case errors.Is(err, document.ErrTooLarge) || len(value) > MaxValueBytes:
+		return fmt.Errorf("%w: the value of key %.64q has over %d bytes with its ranks", ErrTooLarge, o.Key, MaxValueBytes)
+	case err != nil:
+		return fmt.Errorf("%w: key %.64q: %w", ErrInvalid, o.Key, err)
+	}
+	o.Value, o.Ranks = value, nil
+	return nil
+}
+
+// patcher turns patches into puts of whole documents, on condition that each key's versions are those that it read.
+type patcher struct {
+	node *Node
+	// startTime dates the edits, so that a wait does not make them newer than a write that starts meanwhile.
 	startTime time.Time
-	putFinder putFinder
+	// isStale says that a condition has failed because the versions of a patched key had changed.
+	isStale bool
+	// usedDots are those of the operations whose conditions have held.
+	usedDots []usedDot
+}
+
+type usedDot struct {
+	key        string
+	last, next document.Dot
+}
+
+// patchBatch is the patcher of one Apply.
+type patchBatch struct {
+	patcher
+	operations []Operation
 	// hasSlot says that the batch holds one of readBudget.patchSlots.
 	hasSlot bool
-	// isStale says that the last write failed because the versions of a patched key had changed.
-	isStale bool
 }
 
 // writePatches writes a valid batch that has at least one patch.
 func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation, commitTime time.Time) (*store.Write, error) {
-	batch := &patchBatch{node: n, operations: operations, startTime: getWriteTime(ctx), putFinder: putFinder{guard: guard, queue: &n.patchQueue}}
+	batch := &patchBatch{patcher: patcher{node: n, startTime: getWriteTime(ctx)}, operations: operations}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	n.waitForCommitTime(ctx, commitTime)
@@ -81,8 +114,10 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 		if err != nil {
 			return nil, err
 		}
-		batch.isStale = false
-		err = n.commitLimitedWrite(ctx, guard, write, operations)
+		batch.isStale, batch.usedDots = false, nil
+		if err = n.commitLimitedWrite(ctx, guard, write, operations); errors.Is(err, ErrConditionFailed) {
+			batch.releaseDots()
+		}
 		if !batch.isStale || !errors.Is(err, ErrConditionFailed) {
 			return write, err
 		}
@@ -92,21 +127,11 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 
 func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 	write := b.node.makeWrite(b.operations, b.startTime)
-	var merged document.Document
 	batchBytes, patchedBytes := 0, 0
 	for i := range b.operations {
 		operation, target := &b.operations[i], &write.Operations[i]
 		if operation.isPatch() {
-			var live []store.Entry
-			err := b.node.useDocuments(ctx, func() (err error) {
-				defer merged.Reset(0)
-				live, err = b.buildOperation(target, operation, &merged)
-				return err
-			})
-			if err == nil && !operation.namesVersions() {
-				err = b.protectNewerPuts(ctx, target, live)
-			}
-			if err != nil {
+			if _, err := b.buildOperation(ctx, target, operation); err != nil {
 				return nil, err
 			}
 			patchedBytes += len(target.Value)
@@ -123,65 +148,95 @@ func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 	return write, nil
 }
 
-// buildOperation sets the value of target, and replaces the caller's condition by the versions on which that holds, which it returns.
-func (b *patchBatch) buildOperation(target *store.Operation, operation *Operation, merged *document.Document) (expected []store.Entry, err error) {
-	patch, err := operation.parsePatch()
-	if err != nil {
-		return nil, err
-	}
-	conflictCount := 0
-	readDocument := func(live []store.Entry) (err error) {
-		switch expected = live; {
-		case target.Condition != nil && !target.Condition(live):
-			err = fmt.Errorf("%w for key %q", ErrConditionFailed, operation.Key)
-		case len(live) == 0:
-			merged.Reset(0)
-		case live[0].Deleted:
-			merged.Reset(live[0].Version.Time)
-		default:
-			conflictCount, err = b.node.readDocument(merged, operation.Key, live)
+// buildOperation sets the value of target, and replaces the caller's condition by the versions on which that holds.
+func (p *patcher) buildOperation(ctx context.Context, target *store.Operation, operation *Operation) (hasEdits bool, err error) {
+	err = p.node.useDocuments(ctx, func() error {
+		patch, err := operation.parsePatch()
+		if err != nil {
+			return err
 		}
-		return err
-	}
-	if err = b.node.readVersions(target.Key, readDocument); errors.Is(err, ErrNotFound) {
-		err = readDocument(nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if !operation.namesVersions() {
-		target.ReplacedTime = merged.GetReplacedTime(patch)
-		if conflictCount > 0 { // The patch replaces each version that has not merged.
-			target.ReplacedTime = max(target.ReplacedTime, expected[1].Version.Time)
+		applyPatch := func(live []store.Entry) (err error) {
+			hasEdits, err = p.applyPatch(target, operation, patch, live)
+			return convertDocumentError(operation.Key, err)
 		}
-	}
-	if err := merged.Apply(patch, b.startTime.UnixMilli()); err != nil {
-		return nil, convertDocumentError(operation.Key, err)
-	}
-	if target.Value = merged.EncodeStored(); len(target.Value) > MaxValueBytes {
-		return nil, fmt.Errorf("%w: the patched document of key %.64q has %d bytes with its stamps, limit %d",
-			ErrTooLarge, operation.Key, len(target.Value), MaxValueBytes)
-	}
-	// IfAbsent would also accept a new tombstone, which changes the origin.
-	target.Condition = func(live []store.Entry) bool {
-		b.isStale = !slices.EqualFunc(live, expected, func(a, b store.Entry) bool { return a.Version == b.Version })
-		return !b.isStale
-	}
-	return expected, nil
-}
-
-// protectNewerPuts subjects target to the RaceGuard if a put has replaced the document since the grace period, whatever its stamps are.
-func (b *patchBatch) protectNewerPuts(ctx context.Context, target *store.Operation, live []store.Entry) error {
-	if !b.putFinder.hasProtectedVersion(live) {
-		return nil
-	}
-	return b.node.useDocumentSlot(ctx, func() error {
-		found, err := b.putFinder.findPut(b.node.store, string(target.Key), live)
-		if found {
-			target.ReplacedTime = live[0].Version.Time
+		if err = p.node.readVersions(target.Key, applyPatch); errors.Is(err, ErrNotFound) {
+			err = applyPatch(nil)
 		}
 		return err
 	})
+	return hasEdits, err
+}
+
+func (p *patcher) applyPatch(target *store.Operation, operation *Operation, patch *document.Patch, live []store.Entry) (hasEdits bool, err error) {
+	if target.Condition != nil && !target.Condition(live) {
+		return false, fmt.Errorf("%w for key %q", ErrConditionFailed, operation.Key)
+	}
+	var merged document.Document
+	unmerged, err := p.readBase(&merged, target.Key, live)
+	if err != nil {
+		return false, err
+	}
+	if len(live) == 0 || live[0].Deleted {
+		patch.IgnorePrevious()
+	}
+	used := usedDot{key: operation.Key, last: p.node.patchWriters.getLastDot(operation.Key)}
+	used.next = merged.NextDot(used.last, p.startTime.UnixMilli())
+	result, err := merged.Apply(patch, used.next, operation.namesVersions())
+	if err != nil {
+		return false, err
+	}
+	if target.Value, err = merged.EncodeStored(MaxValueBytes); err != nil {
+		return false, err
+	}
+	if !operation.namesVersions() {
+		target.ReplacedTime = result.ReplacedTime
+	}
+	for i := 0; i < len(unmerged) && (!operation.namesVersions() || !patch.IsEmpty()); i++ {
+		target.Kept = append(target.Kept, unmerged[i].Version)
+	}
+	// IfAbsent would also accept a new tombstone, which changes the origin.
+	target.Condition = func(current []store.Entry) bool {
+		p.isStale = !haveSameVersions(current, live) || result.HasEdits && !p.useDot(used)
+		return !p.isStale
+	}
+	return result.HasEdits, nil
+}
+
+// readBase sets merged to the document that a patch of live changes, and returns the versions that are not part of it.
+func (p *patcher) readBase(merged *document.Document, key []byte, live []store.Entry) (unmerged []store.Entry, err error) {
+	if len(live) == 0 {
+		return nil, nil
+	}
+	if live[0].Deleted {
+		merged.Reset(live[0].Version.Time)
+		return slices.DeleteFunc(slices.Clone(live), func(entry store.Entry) bool { return entry.Deleted }), nil
+	}
+	readContent := p.node.newContentReader(key)
+	winner, err := readContent(live[0])
+	if err != nil {
+		return nil, err
+	}
+	return mergeVersions(merged, winner.Value, live, readContent)
+}
+
+// useDot runs before the commit, so that a write with an unknown outcome ends its writer.
+func (p *patcher) useDot(used usedDot) bool {
+	isUnused := p.node.patchWriters.replaceDot(used.key, used.last, used.next)
+	if isUnused {
+		p.usedDots = append(p.usedDots, used)
+	}
+	return isUnused
+}
+
+// releaseDots lets the writers of a batch that is certainly not saved continue.
+func (p *patcher) releaseDots() {
+	for _, used := range p.usedDots {
+		p.node.patchWriters.replaceDot(used.key, used.next, used.last)
+	}
+}
+
+func haveSameVersions(first, second []store.Entry) bool {
+	return slices.EqualFunc(first, second, func(a, b store.Entry) bool { return a.Version == b.Version })
 }
 
 // patchQueue orders the local batches that patch a common key, so that they do not use up each other's attempts.
@@ -190,8 +245,6 @@ type patchQueue struct {
 	mutex sync.Mutex
 	// last has, for each key, the channel that its newest batch closes when it leaves.
 	last map[string]chan struct{}
-	// searches has the last putSearch of each key in last. Without it, each batch would read the versions of all its predecessors.
-	searches map[string]putSearch
 }
 
 // enqueue joins the queues of all patched keys at once, so no two batches wait for each other.
@@ -217,7 +270,6 @@ func (q *patchQueue) enqueue(operations []Operation) (predecessors []chan struct
 		for i := range operations {
 			if q.last[operations[i].Key] == done {
 				delete(q.last, operations[i].Key)
-				delete(q.searches, operations[i].Key)
 			}
 		}
 	}

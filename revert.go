@@ -394,7 +394,7 @@ func (r *reverter) findBatchEnd(maxCount int) int {
 }
 
 // planKey returns the write that reverts key, or nil. It supersedes the selected live versions, and repeats the version that
-// would win without them. The concurrent edits of other devices stay conflicts.
+// would win without them, or its document without the selected patches. The concurrent edits of other devices stay conflicts.
 func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) {
 	replicaStore := r.node.store
 	replicaStore.LockPositions()
@@ -412,16 +412,14 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	if err != nil {
 		return "", nil, err
 	}
-	operation := &store.Operation{Key: key, Condition: func(current []store.Entry) bool {
-		return slices.EqualFunc(current, live, func(a, b store.Entry) bool { return a.Version == b.Version })
-	}}
+	operation := &store.Operation{Key: key, Condition: func(current []store.Entry) bool { return haveSameVersions(current, live) }}
 	winner, isPatched := walkStep{KeyVersion: KeyVersion{Deleted: true}}, false
 	for i, entry := range live {
 		step, err := r.readVersion(entry.Version)
 		if err != nil {
 			return "", nil, err
 		}
-		if isPatched = isPatched || document.HasStamps(step.Value); i == 0 {
+		if isPatched = isPatched || hasStamps(step.Value); i == 0 {
 			winner = step
 		}
 		if !r.isSelected(step.Author, step.writeTime) {
@@ -430,8 +428,9 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 			return "", nil, err
 		}
 	}
-	if len(operation.Kept) == len(live) {
-		if isRevertible, err := walk.hasRevertibleTombstone(); !isRevertible || err != nil {
+	isRevertible := len(operation.Kept) < len(live)
+	if !isRevertible {
+		if isRevertible, err = walk.hasRevertibleTombstone(); !isRevertible && !isPatched || err != nil {
 			return RevertEdited, nil, err
 		}
 	}
@@ -439,18 +438,25 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	if err != nil {
 		return "", nil, err
 	}
+	if target.Value = bytes.Clone(target.Value); isPatched || hasStamps(target.Value) {
+		outcome, err := r.planDocument(operation, live, target)
+		if outcome == RevertRestored && err == nil {
+			return outcome, operation, nil
+		} else if !errors.Is(err, document.ErrNotDocument) && !errors.Is(err, document.ErrTooLarge) {
+			return outcome, nil, err
+		}
+	}
 	operation.Kept = slices.DeleteFunc(operation.Kept, func(version block.Version) bool { return version == target.version })
-	value, err := walk.makeRestoredValue(target, isPatched)
 	switch {
-	case err != nil:
-		return "", nil, err
-	case len(live) <= 1 && target.Deleted == winner.Deleted && bytes.Equal(value, winner.Value):
+	case !isRevertible:
+		return RevertEdited, nil, nil
+	case len(live) <= 1 && target.Deleted == winner.Deleted && bytes.Equal(target.Value, winner.Value):
 		return RevertUnchanged, nil, nil
 	case target.Deleted:
-		operation.Deleted = true
+		operation.Value, operation.Deleted = nil, true
 		return RevertDeleted, operation, nil
 	}
-	operation.Value = bytes.Clone(value)
+	operation.Value = target.Value
 	return RevertRestored, operation, nil
 }
 

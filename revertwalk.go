@@ -1,13 +1,11 @@
 package dagkv
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -25,6 +23,8 @@ type revertWalk struct {
 	hasSelected bool
 	// hasMissingBlock says that a version has been passed without its block, so it may supersede any later candidate.
 	hasMissingBlock bool
+	// isRetained, if set, accepts the selected versions that the walk yields like unselected ones.
+	isRetained func(*walkStep) bool
 }
 
 // startWalk treats purged tombstones as live if one of the same purge may be selected, since that purge would not have happened,
@@ -70,12 +70,15 @@ func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
 		}
 		isCandidate := w.candidates[version]
 		delete(w.candidates, version)
-		if isCandidate && w.isSelected(step.Author, step.writeTime) {
+		if isCandidate && w.isSelected(step.Author, step.writeTime) && (w.isRetained == nil || !w.isRetained(&step)) {
 			if err := w.checkSelected(step); err != nil {
 				return nil, false, err
 			}
 			w.hasSelected = true
-			w.addCandidates(w.getChainBases(w.walk.key, version, step.supersedes))
+			if w.isRetained == nil {
+				step.supersedes = w.getChainBases(w.walk.key, version, step.supersedes)
+			}
+			w.addCandidates(step.supersedes)
 			continue
 		}
 		isCertain = !w.hasMissingBlock && !mayLackPurge(w.walk.store.View(), step.position) || w.walk.isLive(version)
@@ -126,42 +129,4 @@ func (w *revertWalk) findTarget() (*walkStep, error) {
 		return nil, errHistoryPruned
 	}
 	return target, nil
-}
-
-// makeRestoredValue returns the value of target. If that is a patched document, it adds the rest of the walk, since a read would
-// have merged those versions. If isPatched, a plain object gets stamps, since the new version would give it another origin.
-func (w *revertWalk) makeRestoredValue(target *walkStep, isPatched bool) ([]byte, error) {
-	var merged document.Document
-	hasStamps := document.HasStamps(target.Value)
-	if !hasStamps && !isPatched || merged.Parse(target.Value, target.version.Time) != nil {
-		return target.Value, nil //nolint:nilerr // Any other value is restored as it is.
-	}
-	unmerged := merged.EncodeStored()
-	value := unmerged
-	for hasStamps {
-		step, isCertain, err := w.findNext()
-		if err != nil {
-			return nil, err
-		}
-		if step == nil {
-			break
-		}
-		if !step.hasContent {
-			return nil, errHistoryPruned
-		}
-		if w.walk.isLive(step.version) {
-			continue // It stays live, so reads merge it.
-		}
-		if _, err := merged.Merge(step.Value, step.version.Time); err != nil {
-			return target.Value, nil //nolint:nilerr // The merge is too large for a write.
-		}
-		previous := value
-		if value = merged.EncodeStored(); !isCertain && !bytes.Equal(value, previous) {
-			return nil, errHistoryPruned
-		}
-	}
-	if hasStamps && bytes.Equal(value, unmerged) || len(value) > MaxValueBytes {
-		return target.Value, nil
-	}
-	return value, nil
 }

@@ -220,7 +220,7 @@ func TestRevertUndoesAPurgedDeleteAfterAnOlderLateEdit(t *testing.T) {
 	copyHistory(t, technician, relay)
 
 	expectRevert(t, relay, "left", map[string]dagkv.RevertOutcome{"document": dagkv.RevertRestored, "plain": dagkv.RevertRestored})
-	expectDocument(t, relay, "document", `{"status":"done","priority":"urgent"}`, 2, 0)
+	expectDocument(t, relay, "document", `{"status":"done","priority":"urgent"}`, 1, 0)
 	if record, err := relay.Get(t.Context(), "plain"); string(record.Value) != "newer" || record.ConflictCount != 1 {
 		t.Fatalf("Get = %+v, %v, expected the newer value with the late edit as a conflict", record, err)
 	}

@@ -21,28 +21,24 @@ const shortScanBytes, recordOverheadBytes = MaxValueBytes + 64<<10, 128
 
 var errScanEvicted = fmt.Errorf("%w: the scan was stalled on an old view while newer scans waited for its memory; continue with StartAfter", ErrBusy)
 
-// Scan yields the keys that have a value, in key order, from one consistent view. An error ends it.
+// Scan yields the keys that have a value, in key order, from one consistent view. It merges documents as Get does. An error ends it.
 // It ends with ErrBusy if its consumer stalls while newer scans need the memory of that view.
 func (n *Node) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return n.scan(ctx, options, store.WithValue, selectWinners(func(live []store.Entry) bool { return !live[0].Deleted }))
-}
-
-// Conflicts is like Scan for the keys that have more than one live version. Their winner may be a tombstone.
-func (n *Node) Conflicts(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return n.scan(ctx, options, store.WithConflict, selectWinners(func(live []store.Entry) bool { return len(live) > 1 }))
+	return func(yield func(Record, error) bool) {
+		reader := &documentScanner{slots: n.readBudget.documentSlots}
+		n.scan(ctx, options, store.WithValue, func(scanner *store.Scanner, key []byte, live []store.Entry) (Record, error) {
+			if live[0].Deleted {
+				return Record{}, nil
+			} else if options.Raw {
+				return makeRawRecord(key, live, scanner.ReadContent)
+			}
+			return reader.readRecord(scanner, key, live)
+		})(yield)
+	}
 }
 
 // recordReader returns the record of the scanner's current key, or the zero Record to omit the key.
 type recordReader func(scanner *store.Scanner, key []byte, live []store.Entry) (Record, error)
-
-func selectWinners(include func([]store.Entry) bool) recordReader {
-	return func(scanner *store.Scanner, key []byte, live []store.Entry) (Record, error) {
-		if !include(live) {
-			return Record{}, nil
-		}
-		return makeRecord(key, live, scanner.ReadContent)
-	}
-}
 
 // scan may skip the keys that filter does not select.
 func (n *Node) scan(ctx context.Context, options ScanOptions, filter store.Filter, read recordReader) iter.Seq2[Record, error] {

@@ -2,6 +2,8 @@ package dagkv
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -62,8 +64,19 @@ type Options struct {
 }
 
 // Version identifies one write of a key. For one key, the bytewise order of
-// versions is their order.
+// versions is their order. A read of a document with several live versions returns the result of CombineVersions.
 type Version string
+
+// CombineVersions returns the version of a document that has the given live versions, the winner first. For several, that is the winner's,
+// a hyphen and a digest of all. It changes with each of them, and sorts between the winner and the next version.
+func CombineVersions(live []Version) Version {
+	joined := JoinVersions(live)
+	if len(live) <= 1 {
+		return Version(joined)
+	}
+	digest := sha256.Sum256([]byte(joined))
+	return Version(fmt.Sprintf("%s-%x", live[0], digest[:8]))
+}
 
 // BlockID is the CID of a block.
 type BlockID string
@@ -91,15 +104,17 @@ func (l VersionList) Split() (versions []Version) {
 	return versions
 }
 
-// Record is the winning version of a key.
+// Record is the winning version of a key. For a key that has been patched, it is the merged Document, without its stamps.
 type Record struct {
 	Key     string
 	Value   []byte
 	Version Version
 	// Deleted marks a tombstone. Scan omits tombstones.
 	Deleted bool
-	// ConflictCount is the number of live versions besides the winner.
+	// ConflictCount is the number of live versions besides the winner, or else Document.ConflictCount.
 	ConflictCount int
+	// Ranks has the ranks of a document's members, as Operation.Ranks takes them. Only scans set it.
+	Ranks map[string]uint32
 }
 
 // KeyVersion is one live version of a key.
@@ -120,12 +135,22 @@ type Operation struct {
 	Key    string
 	Value  []byte
 	Delete bool
-	// Patch, unless nil, is a JSON object whose members replace the top-level members of the key's Document, which it creates if needed.
-	// null removes a member. GetDocument merges concurrent patches: each member takes the highest rank, and then the latest time.
+	// Patch, unless nil, is a JSON merge patch (RFC 7396) of the key's Document, which it creates if needed: nested objects merge, and null
+	// removes a member. Of concurrent edits of one leaf, the highest rank and then the latest time wins, and the others are conflicts.
+	// With IfVersion or IfVersions, a patch clears the conflicts of the leaves that it sets, and {} supersedes the versions that do not merge.
 	Patch []byte
-	// Ranks has the ranks of members of Patch; the default is 0. A lower rank than the member's current one fails with ErrConditionFailed.
+	// Ranks has the ranks of members of Patch or Value, by top-level name or by JSON Pointer; the default is 0.
+	// A patch with a lower rank than the visible one fails with ErrConditionFailed, unless it has IfVersion or IfVersions.
 	Ranks map[string]uint32
-	// IfVersion requires this winning version on the local replica. Like IfVersions,
+	// Add maps the JSON Pointers of integers to amounts to add. Concurrent additions all count. Patch may be nil.
+	// An absent top-level member counts as 0; a nested one must exist. Do not repeat an addition whose outcome is unknown.
+	Add map[string]int64
+	// Replace has the JSON Pointers of objects in Patch that replace the document's: omitted members are removed, and null is a value.
+	Replace []string
+	// Previous, unless nil, is the JSON object that the caller has edited into Patch or Value, which is then a whole object too. Only the leaves
+	// that differ are written. One that somebody has changed meanwhile is written as a concurrent edit, and so conflicts.
+	Previous []byte
+	// IfVersion requires this Record.Version on the local replica: the winner, or all live versions of a patched key. Like IfVersions,
 	// it is no condition when empty: a key that was never written needs IfAbsent or IfNoVersions.
 	IfVersion Version
 	// IfVersions requires exactly these live versions, in any order. An app that
@@ -137,6 +162,8 @@ type Operation struct {
 	IfAbsent bool
 	// IfPresent requires that the key has a value on the local replica.
 	IfPresent bool
+	// Overwrite makes Import write a value or a delete even if the key already has that value, or has been patched.
+	Overwrite bool
 }
 
 // WriteResult identifies a write that is on stable storage.
@@ -157,6 +184,8 @@ type ScanOptions struct {
 	StartAfter string
 	// Limit is the maximum record count. Zero means no limit.
 	Limit int
+	// Raw makes Scan treat documents as other values: it returns the stored bytes of the winner, and counts the other live versions.
+	Raw bool
 }
 
 // WatchOptions selects the changes that Watch reports.
@@ -169,8 +198,10 @@ type WatchOptions struct {
 	// OnProgress, if set, gets a cursor when the watch has passed changes that it does not report, at most once a second and before
 	// its final error. Resuming from it misses nothing, and keeps a quiet watch ahead of pruning. It runs on the goroutine that iterates.
 	OnProgress func(cursor string)
-	// Conflicts also reports an unchanged winner when its key gains a version that loses to it.
+	// Conflicts also reports an unchanged winner when its key gains a version that loses to it. For a patched key that is the default.
 	Conflicts bool
+	// Raw treats documents as other values, as in ScanOptions.
+	Raw bool
 }
 
 // Event reports the current winner of a key that changed.

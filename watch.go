@@ -12,6 +12,7 @@ import (
 	"weak"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -35,7 +36,7 @@ func (c watchCursor) String() string {
 }
 
 // Watch yields the current winner of each key whose winner changes after Watch returns,
-// or after options.Cursor. It never yields an older version of a key after a
+// or after options.Cursor. For a patched key it yields the merged document, also when a version loses to the winner. It never yields an older version of a key after a
 // newer one: if a purge makes the older one the value, it ends with ErrCursorExpired. Quick changes to one key may coalesce.
 // A slow consumer delays nothing else. The sequence ends with an error when ctx ends or the node closes.
 func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event, error], error) {
@@ -237,16 +238,25 @@ func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, e
 	operation, key := &content.Operations[index], content.Operations[index].Key
 	err = w.node.readVersions(key, func(live []store.Entry) (err error) {
 		record = Record{}
-		if !w.isReported(operation, live) {
+		isReported := w.isReported(operation, live, w.options.Conflicts)
+		if !isReported && (w.options.Raw || operation.Purged || !w.isReported(operation, live, true)) {
 			return nil
 		}
-		record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) {
+		readContent := func(entry store.Entry) (store.Content, error) {
 			// The current pack has the values of the next events too.
 			if content, found := store.FindContent(source, entry); found {
 				return content, nil
 			}
 			return w.node.store.ReadContent(key, entry)
-		})
+		}
+		isMerged := false
+		if record, err = makeRawRecord(key, live, readContent); err == nil && !w.options.Raw && document.MayHaveStamps(record.Value) {
+			// The watch slot bounds these merges.
+			isMerged, err = mergeRecord(&record, new(document.Document), live, readContent)
+		}
+		if !isReported && !isMerged {
+			record = Record{} // A version that loses changes only a document.
+		}
 		return err
 	})
 	if !errors.Is(err, ErrNotFound) {
@@ -262,11 +272,11 @@ func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, e
 // isReported relies on a version being greater than all that it supersedes, so that a winner changes only
 // to a version that is merged at that moment. One that is later in the log is reported when the cursor reaches it.
 // The exception is a purge, which uncovers an edit that had lost to its tombstones.
-func (w *watcher) isReported(operation *block.Operation, live []store.Entry) bool {
+func (w *watcher) isReported(operation *block.Operation, live []store.Entry, includesLosers bool) bool {
 	if operation.Purged {
 		isUncovered := live[0].Version.Compare(operation.Supersedes[len(operation.Supersedes)-1]) < 0
-		return live[0].Position < w.cursor.position && (isUncovered || w.options.Conflicts)
+		return live[0].Position < w.cursor.position && (isUncovered || includesLosers)
 	}
 	isAtCursor := func(entry store.Entry) bool { return entry.Position == w.cursor.position }
-	return isAtCursor(live[0]) || w.options.Conflicts && live[0].Position < w.cursor.position && slices.ContainsFunc(live, isAtCursor)
+	return isAtCursor(live[0]) || includesLosers && live[0].Position < w.cursor.position && slices.ContainsFunc(live, isAtCursor)
 }

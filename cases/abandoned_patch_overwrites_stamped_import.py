@@ -50,7 +50,7 @@ disk = StallingDisk()
 stalled = Node("stalled", "relay", peers=[healthy], data_directory=f"{disk.mount_point}/data")
 proxy = CloseHidingProxy(stalled)
 healthy.call("PATCH", f"/v1/documents/{KEY}", b'{"status":"open"}')
-exported = json.dumps({"key": KEY, "value": '{"status":"open"}'}).encode() if IS_CONTROL else healthy.send("GET", "/v1/kv")[1]
+exported = json.dumps({"key": KEY, "value": '{"status":"open"}'}).encode() if IS_CONTROL else healthy.send("GET", "/v1/kv?raw=true")[1]
 wait_for_convergence([healthy, stalled])
 time.sleep(2)
 
@@ -59,7 +59,7 @@ try:
     abandon_batch(proxy.port, b'{"operations":[{"key":"orders/2","value":"open"}]}')  # Its fsync is the one that stalls.
     abandon_batch(proxy.port, json.dumps({"operations": [{"key": KEY, "patch": {"status": "en_route"}}]}).encode())
     time.sleep(2)
-    healthy.call("POST", "/v1/import", exported)
+    healthy.call("POST", "/v1/import?overwrite=true", exported)
     time.sleep(2)
 finally:
     disk.is_writable.set()

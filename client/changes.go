@@ -23,7 +23,7 @@ const maxQueryCursorBytes = 4 << 10
 // that a WaitTimeout of zero means 10 s. After a lost connection, resume from the last cursor.
 func (c *Client) Changes(ctx context.Context, selection dagkv.ChangeOptions, options ...Option) iter.Seq2[dagkv.Change, error] {
 	return func(yield func(dagkv.Change, error) bool) {
-		request := buildScanCall("/v1/changes", dagkv.ScanOptions{Prefix: selection.Prefix, Limit: selection.Limit}, options)
+		request := buildScanCall("/v1/changes", dagkv.ScanOptions{Prefix: selection.Prefix, Limit: selection.Limit, Raw: selection.Raw}, options)
 		request.query.Set("follow", strconv.FormatBool(selection.Follow))
 		if selection.Gaps {
 			request.query.Set("gaps", "true")

@@ -142,6 +142,9 @@ func WithRelayWait() Option { return withParameter("wait", "relay") }
 // unlimited). The call then fails with context.DeadlineExceeded.
 func WithTimeout(timeout time.Duration) Option { return withParameter("timeout", timeout.String()) }
 
+// WithOverwrite sets dagkv.Operation.Overwrite for each line of Import.
+func WithOverwrite() Option { return withParameter("overwrite", "true") }
+
 func withParameter(name, value string) Option {
 	return func(query url.Values) {
 		if value != "" {

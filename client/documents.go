@@ -17,7 +17,7 @@ import (
 
 // GetDocument returns the merge of the live versions of key. For a deleted key, it returns dagkv.ErrNotFound together with the Versions.
 func (c *Client) GetDocument(ctx context.Context, key string, options ...Option) (dagkv.Document, error) {
-	response, err := c.send(ctx, call{path: "/v1/documents/" + url.PathEscape(key), query: url.Values{"versions": {"true"}}, options: options})
+	response, err := c.send(ctx, call{path: "/v1/documents/" + url.PathEscape(key), query: url.Values{"versions": {"true"}, "conflicts": {"true"}}, options: options})
 	if err != nil {
 		return dagkv.Document{}, err
 	}
@@ -32,8 +32,8 @@ func (c *Client) GetDocument(ctx context.Context, key string, options ...Option)
 	if _, err := value.ReadFrom(response.Body); err != nil {
 		return dagkv.Document{}, fmt.Errorf("read document of key %q: %w", key, err)
 	}
-	document.Value = value.Bytes()
-	return document, nil
+	err = protocol.DecodeDocumentWithConflicts(value.Bytes(), &document)
+	return document, err
 }
 
 // ScanDocuments is Scan with the result of GetDocument for each key. It omits the keys whose winner is not a JSON object.

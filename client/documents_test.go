@@ -28,6 +28,7 @@ func TestClientDocumentsAgreeWithTheNode(t *testing.T) {
 			t.Errorf("key %s: got %.100s, expected %.100s", key, remote.Value, local.Value)
 		}
 		if err == nil {
+			local.WriterCount = 0 // A scan omits it.
 			expected = append(expected, local)
 		}
 	}

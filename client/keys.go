@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-// Get returns the winning version of key, or dagkv.ErrNotFound. For a deleted
+// Get returns the winning version of key or its merged document, or dagkv.ErrNotFound. For a deleted
 // key, the record that accompanies that error has Version and Deleted.
 func (c *Client) Get(ctx context.Context, key string, options ...Option) (dagkv.Record, error) {
 	response, err := c.send(ctx, call{path: "/v1/kv/" + url.PathEscape(key), options: options})
@@ -35,6 +36,11 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (dagkv.
 	}
 	record.Value = value.Bytes()
 	return record, nil
+}
+
+// GetRaw is Get without a merge: it returns the stored bytes of the winner.
+func (c *Client) GetRaw(ctx context.Context, key string, options ...Option) (dagkv.Record, error) {
+	return c.Get(ctx, key, append(slices.Clip(options), withParameter("raw", "true"))...)
 }
 
 // Versions returns the live versions of key, the winner first.
@@ -69,7 +75,7 @@ func (c *Client) Apply(ctx context.Context, operations []dagkv.Operation, option
 
 // buildWriteCall sends one unconditional put or delete without JSON, which saves escaping its value.
 func buildWriteCall(operations []dagkv.Operation) (call, error) {
-	if len(operations) != 1 || protocol.IsConditional(operations[0]) || operations[0].Patch != nil {
+	if len(operations) != 1 || !protocol.IsPlain(operations[0]) {
 		body, err := protocol.EncodeBatch(operations)
 		return call{method: http.MethodPost, path: "/v1/batch", body: bytes.NewReader(body)}, err
 	}
@@ -87,7 +93,7 @@ func buildWriteCall(operations []dagkv.Operation) (call, error) {
 // It stops with dagkv.ErrStaleTicket before it would supersede a version that another call wrote after its start.
 // A failed dial leaves lines unread. Otherwise Import waits for a Read of lines that is in progress, unless ctx has ended,
 // and starts none after it has returned. It closes an *io.PipeReader instead of waiting, so pass an input that may be idle as one.
-func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (int, error) {
+func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int, options ...Option) (int, error) {
 	ticket, err := c.fetchTicket(ctx)
 	if err != nil {
 		return 0, err
@@ -97,7 +103,7 @@ func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (in
 	if batchSize != 0 {
 		query.Set("batch_size", strconv.Itoa(batchSize))
 	}
-	return c.upload(ctx, call{path: "/v1/import", query: query}, lines)
+	return c.upload(ctx, call{path: "/v1/import", query: query, options: options}, lines)
 }
 
 func (c *Client) upload(ctx context.Context, request call, input io.Reader) (int, error) {

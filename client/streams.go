@@ -21,8 +21,9 @@ func (c *Client) Scan(ctx context.Context, selection dagkv.ScanOptions, options 
 	return c.readRecords(ctx, buildScanCall("/v1/kv", selection, options))
 }
 
-// Conflicts yields the winner of each key that has more than one live version.
+// Conflicts yields the record of each key that has a conflict.
 func (c *Client) Conflicts(ctx context.Context, selection dagkv.ScanOptions, options ...Option) iter.Seq2[dagkv.Record, error] {
+	selection.Raw = false
 	return c.readRecords(ctx, buildScanCall("/v1/conflicts", selection, options))
 }
 
@@ -70,12 +71,15 @@ func buildScanCall(path string, selection dagkv.ScanOptions, options []Option) c
 	if selection.Limit != 0 {
 		query.Set("limit", strconv.Itoa(selection.Limit))
 	}
+	if selection.Raw {
+		query.Set("raw", "true")
+	}
 	return call{path: path, query: query, options: options}
 }
 
 func newLineScanner(body io.Reader) *bufio.Scanner {
 	scanner := bufio.NewScanner(body)
-	scanner.Buffer(make([]byte, transferBufferBytes), protocol.MaxLineBytes)
+	scanner.Buffer(make([]byte, transferBufferBytes), protocol.MaxRecordLineBytes)
 	scanner.Split(protocol.NewLineSplitter())
 	return scanner
 }
@@ -121,6 +125,9 @@ func (c *Client) Watch(ctx context.Context, selection dagkv.WatchOptions, option
 	withParameter("cursor", selection.Cursor)(query)
 	if selection.Conflicts {
 		query.Set("conflicts", "true")
+	}
+	if selection.Raw {
+		query.Set("raw", "true")
 	}
 	body, err := c.open(ctx, call{path: "/v1/watch", query: query, options: options, onHeader: func(header http.Header) {
 		if selection.OnStart != nil {

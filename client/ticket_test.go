@@ -99,8 +99,12 @@ func TestAbandonedWriteBehindAProxyDoesNotOverwriteANewerOne(t *testing.T) {
 					server := httpapitest.StartServer(t, httpapitest.Config{})
 					deliver := abandonWrite(t, server, abandoned, reusesTicket)
 					httpapitest.RequireNoError(t, makeWrites("newer")[newerName](t.Context(), server.Client))
-					if statusCode := deliver(server); statusCode != http.StatusConflict {
-						t.Errorf("the abandoned write got the status %d, expected 409", statusCode)
+					expectedCode := http.StatusConflict
+					if abandonedName == "import" && newerName == "patch" {
+						expectedCode = http.StatusPreconditionFailed // No import replaces a patched key.
+					}
+					if statusCode := deliver(server); statusCode != expectedCode {
+						t.Errorf("the abandoned write got the status %d, expected %d", statusCode, expectedCode)
 					}
 					expectDocument(t, server, `{"state":"newer"}`)
 				})

@@ -14,8 +14,9 @@ paths:
       - $ref: "#/components/parameters/Key"
     get:
       operationId: getValue
-      summary: Read the winning value of a key
+      summary: Read the winning value of a key, or its merged document
       parameters:
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
@@ -25,7 +26,7 @@ paths:
           description: The value.
           headers:
             ETag: {required: true, description: The quoted version., schema: {type: string}}
-            Dagkv-Conflicts: {required: true, description: The number of live versions besides the winner., schema: {type: integer}}
+            Dagkv-Conflicts: {required: true, description: The number of edits that are not part of the value., schema: {type: integer}}
           content:
             application/octet-stream: {schema: {type: string, format: binary}}
         "304": {description: The version matches If-None-Match.}
@@ -76,6 +77,7 @@ paths:
       summary: Read a JSON object with its concurrent patches merged
       parameters:
         - {name: versions, in: query, description: Also send the header Dagkv-Versions., schema: {type: boolean}}
+        - {name: conflicts, in: query, description: Send a DocumentWithConflicts instead of the object., schema: {type: boolean}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
@@ -85,10 +87,14 @@ paths:
           description: The merged object, without its stamps.
           headers:
             ETag: {required: true, description: It changes with any live version., schema: {type: string}}
-            Dagkv-Conflicts: {required: true, description: The number of live versions that are not part of the object., schema: {type: integer}}
+            Dagkv-Conflicts: {required: true, description: The number of edits that are not part of the object., schema: {type: integer}}
             Dagkv-Versions: {description: "All live versions, the winner first, separated by commas.", schema: {type: string}}
           content:
-            application/json: {schema: {type: object, additionalProperties: true}}
+            application/json:
+              schema:
+                anyOf:
+                  - {type: object, additionalProperties: true}
+                  - $ref: "#/components/schemas/DocumentWithConflicts"
         "304": {description: The ETag matches If-None-Match.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -100,12 +106,14 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     patch:
       operationId: patchDocument
-      summary: Replace top-level members of a JSON object. null removes a member.
+      summary: Apply a JSON merge patch (RFC 7396). Nested objects merge, and null removes a member.
       parameters:
         - name: rank
           in: query
-          description: The rank of a patched member, as MEMBER:RANK. The default is 0. A lower rank than the member's gets 412.
+          description: The rank of a patched member, as MEMBER:RANK. The default is 0. A lower rank than the member's gets 412, unless the patch has If-Match.
           schema: {type: array, items: {type: string}}
+        - {name: add, in: query, description: "An integer to add to a member, as POINTER:N. Concurrent additions all count.", schema: {type: array, items: {type: string}}}
+        - {name: replace, in: query, description: The JSON Pointer of an object of the patch that replaces the document's whole., schema: {type: array, items: {type: string}}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Ticket"
@@ -148,10 +156,11 @@ paths:
     get:
       operationId: scanRecords
       summary: Stream records in key order, from one consistent view
-      parameters: &scanParameters
+      parameters:
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/Prefix"
-        - {name: start_after, in: query, description: Select the keys that sort after this one., schema: {type: string}}
-        - {name: limit, in: query, description: The maximum record count. 0 is unlimited., schema: {type: integer, minimum: 0}}
+        - &scanStart {name: start_after, in: query, description: Select the keys that sort after this one., schema: {type: string}}
+        - &scanLimit {name: limit, in: query, description: The maximum record count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses: &scanResponses
@@ -169,7 +178,12 @@ paths:
     get:
       operationId: scanDocuments
       summary: Stream the merged JSON objects in key order, from one consistent view. Other values are omitted.
-      parameters: *scanParameters
+      parameters: &scanParameters
+        - $ref: "#/components/parameters/Prefix"
+        - *scanStart
+        - *scanLimit
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: One document per line. A failure in mid-stream sends an error line and aborts the response.
@@ -185,7 +199,7 @@ paths:
   /v1/conflicts:
     get:
       operationId: scanConflicts
-      summary: Stream the winner of each key that has more than one live version
+      summary: Stream the record of each key that has a conflict
       parameters: *scanParameters
       responses: *scanResponses
 
@@ -240,6 +254,7 @@ paths:
         - &changeLimit {name: limit, in: query, description: The maximum block count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - &changeFollow {name: follow, in: query, description: "Stay open, and repeat the cursor line.", schema: {type: boolean}}
         - &changeGaps {name: gaps, in: query, description: "Where blocks are missing, send the live versions that they left instead of 410.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses: &changeResponses
@@ -261,6 +276,7 @@ paths:
         - *changeLimit
         - *changeFollow
         - *changeGaps
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
@@ -345,6 +361,7 @@ paths:
       summary: Stream operations in, one per line
       parameters:
         - {name: batch_size, in: query, description: Operations per block., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: overwrite, in: query, description: Sets overwrite in each operation., schema: {type: boolean}}
         - $ref: "#/components/parameters/Ticket"
         - $ref: "#/components/parameters/TicketAge"
         - $ref: "#/components/parameters/GracePeriod"
@@ -356,6 +373,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "409": {$ref: "#/components/responses/StaleTicket"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
@@ -381,6 +399,7 @@ paths:
         - $ref: "#/components/parameters/Prefix"
         - {name: cursor, in: query, description: The id of the event after which to resume., schema: {type: string}}
         - {name: conflicts, in: query, description: Also report an unchanged winner when its key gains a losing version., schema: {type: boolean}}
+        - $ref: "#/components/parameters/Raw"
         - {name: Last-Event-ID, in: header, description: Overrides cursor., schema: {type: string}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
@@ -677,6 +696,7 @@ components:
 
   parameters:
     Key: {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8. No path cleaning applies.", schema: {type: string}}
+    Raw: {name: raw, in: query, description: "Give documents as they are stored, with their stamps and without a merge.", schema: {type: boolean}}
     Prefix: {name: prefix, in: query, description: Select the keys that start with this., schema: {type: string}}
     After: {name: after, in: query, description: Wait until the write with this position or CID is merged here., schema: {type: string}}
     Wait: {name: wait, in: query, description: Also wait until a relay has saved the write., schema: {type: string, enum: [relay]}}
@@ -767,7 +787,11 @@ components:
         value_base64: {type: string, format: byte, description: Any other value.}
         deleted: {type: boolean}
         version: {type: string}
-        conflicts: {type: integer, description: "The number of other live versions, when there are any."}
+        ranks: &ranks
+          type: object
+          description: The ranks of members of the document, by top-level name or JSON Pointer.
+          additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+        conflicts: {type: integer, description: "The number of edits that are not part of the value, when there are any."}
     Document:
       type: object
       required: [key, value, versions]
@@ -775,18 +799,44 @@ components:
         key: {type: string}
         value: {type: object, additionalProperties: true, description: "The merged object, without its stamps."}
         versions: {type: array, items: {type: string}, description: "All live versions, the winner first."}
-        conflicts: {type: integer, description: "The number of live versions that are not part of value, when there are any."}
+        conflicts: {type: integer, description: "The number of edits that are not part of value, when there are any."}
+    DocumentWithConflicts:
+      type: object
+      required: [value, conflicts, writer_count]
+      properties:
+        value: {type: object, additionalProperties: true}
+        writer_count: {type: integer, description: The processes that have patched the document since it was put. The limit is 4096.}
+        conflicts:
+          type: array
+          items:
+            type: object
+            description: Has one of value, removed, total and truncated.
+            required: [path, time]
+            properties:
+              path: {type: string, description: The JSON Pointer of a leaf. It is empty for a whole version.}
+              time: {type: string, format: date-time}
+              value: {nullable: true, description: The JSON value that was set.}
+              removed: {type: boolean}
+              total: {type: integer, format: int64, description: What one writer has added to a value that was set meanwhile.}
+              truncated: {type: boolean, description: "It stands for conflicts that are not kept or not listed, or for a version that is not a JSON object."}
+              version: {type: string, description: That of a whole version.}
     Operation:
       type: object
-      description: Needs value, value_base64, patch or delete. Only a batch accepts conditions and patches.
+      description: Needs value, value_base64, patch, add or delete. Only a batch accepts conditions.
       required: [key]
       properties:
         key: {type: string}
         value: {type: string}
         value_base64: {type: string, format: byte}
         delete: {type: boolean}
-        patch: {type: object, additionalProperties: true, description: The top-level members to replace. null removes a member.}
-        ranks: {type: object, description: The ranks of members of patch., additionalProperties: {type: integer, minimum: 0, maximum: 4294967295}}
+        patch: {type: object, additionalProperties: true, description: A JSON merge patch (RFC 7396).}
+        ranks: *ranks
+        add: {type: object, description: The amounts to add to the integers at these JSON Pointers., additionalProperties: {type: integer, format: int64}}
+        replace: {type: array, description: The JSON Pointers of objects of patch that replace the document's whole., items: {type: string}}
+        previous:
+          description: The object, or its text, that was edited into value or patch. Only the leaves that differ are written.
+          oneOf: [{type: object, additionalProperties: true}, {type: string}]
+        overwrite: {type: boolean, description: "In an import, write the value even if the key has it already, or has been patched."}
         if_version: {type: string}
         if_no_versions: {type: boolean}
         if_versions: {type: array, minItems: 1, items: {type: string}}
@@ -843,6 +893,12 @@ components:
             reset: {type: boolean, description: "The gap has every live version, and the keys that it omits are deleted."}
             operations: *changeOperations
             purges: *changePurges
+        - type: object
+          description: A document with its concurrent patches merged, and the version of its winner. It replaces an equal version.
+          required: [merged, operations]
+          properties:
+            merged: {type: boolean, enum: [true]}
+            operations: *changeOperations
     FleetDevice:
       type: object
       required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health, is_blocked, needs_upgrade, condition]

@@ -49,3 +49,27 @@ func TestConditionOnKeyWithoutVersionsRefusesATombstone(t *testing.T) {
 		expectErrorCode(t, err, "condition_failed")
 	}
 }
+
+func TestCountersReplacementsAndConflicts(t *testing.T) {
+	node := openNode(t, true)
+	mustSucceed(node.Put("a", []byte(`{"slot":{"day":1,"hour":9},"note":"dispatcher"}`)))
+	batch := NewBatch()
+	batch.Patch("a", []byte(`{"slot":{"day":2}}`))
+	batch.Replace("a", "/slot")
+	batch.Add("a", "/minutes", 45)
+	batch.Add("stock", "/valves", -2)
+	mustSucceed(node.Apply(batch))
+	batch = NewBatch()
+	batch.PatchChanged("a", []byte(`{"note":"loaded","minutes":0}`), []byte(`{"note":"technician","minutes":0}`))
+	mustSucceed(node.Apply(batch))
+	document := mustSucceed(node.GetDocument("a"))
+	conflict := mustSucceed(document.GetConflict(0))
+	if string(document.Value) != `{"slot":{"day":2},"note":"technician","minutes":45}` || conflict.Path != "/note" || string(conflict.Value) != `"dispatcher"` {
+		t.Errorf("got %s with the conflict %s=%s", document.Value, conflict.Path, conflict.Value)
+	}
+	if stock := mustSucceed(node.Get("stock")); string(stock.Value) != `{"valves":-2}` {
+		t.Errorf("the stock is %s", stock.Value)
+	}
+	_, err := document.GetConflict(document.ListedConflictCount)
+	expectErrorCode(t, err, "invalid")
+}

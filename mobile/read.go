@@ -52,7 +52,7 @@ func (l *RecordList) Get(index int) (*Record, error) {
 	return l.records[index], nil
 }
 
-// Get returns the winning version of key. An absent key is no error: check Exists.
+// Get returns the winning version of key, or its merged document if it has been patched. An absent key is no error: check Exists.
 func (n *Node) Get(key string) (*Record, error) {
 	record, err := n.node.Get(context.Background(), key)
 	if errors.Is(err, dagkv.ErrNotFound) {
@@ -99,9 +99,9 @@ func (n *Node) ListHistoryPage(key, startAfter string, limit int) (*RecordList, 
 type versionStreamer func(context.Context, string, dagkv.VersionOptions) iter.Seq2[dagkv.KeyVersion, error]
 
 func (n *Node) listVersionPage(stream versionStreamer, key, startAfter string, limit int) (*RecordList, error) {
-	winner, err := n.Get(key)
-	if err != nil {
-		return &RecordList{}, err
+	winner, err := n.node.GetRaw(context.Background(), key)
+	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
+		return &RecordList{}, prefixErrorCode(err)
 	}
 	versions := stream(context.Background(), key, dagkv.VersionOptions{StartAfter: dagkv.Version(startAfter)})
 	page, err := collectPage(versions, limit, func(version dagkv.KeyVersion) *Record { return convertVersion(key, version, winner.ConflictCount) })
@@ -117,7 +117,7 @@ func (n *Node) Scan(prefix, startAfter string, limit int) (*RecordList, error) {
 	return collectPage(n.node.Scan(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit, convertRecord)
 }
 
-// ListConflicts is Scan for the keys that have more than one live version.
+// ListConflicts is Scan for the keys that have a conflict.
 func (n *Node) ListConflicts(prefix, startAfter string, limit int) (*RecordList, error) {
 	return collectPage(n.node.Conflicts(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit, convertRecord)
 }

@@ -19,7 +19,7 @@ func newChangesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "changes [PREFIX]",
 		Short: "Print every write since a cursor, as JSON Lines",
-		Long:  "Print one JSON line per block, each after its parents, and then a cursor. Every write appears once,\nalso one that lost a conflict. The cursor resumes the feed on any node that has the later history.",
+		Long:  "Print one JSON line per block, each after its parents, and then a cursor. Every write appears once,\nalso one that lost a conflict. The cursor resumes the feed on any node that has the later history.\nA line with \"merged\": true has a document with its concurrent patches, and replaces an equal version.",
 		Args:  acceptArgumentOrFlag("prefix"),
 	}
 	var selection dagkv.ChangeOptions
@@ -28,9 +28,9 @@ func newChangesCommand() *cobra.Command {
 	command.Flags().IntVar(&selection.Limit, "limit", 0, "maximum `count` of blocks; 0 is unlimited")
 	command.Flags().BoolVar(&selection.Follow, "follow", false, "keep printing until interrupted, also across a restart of the node")
 	command.Flags().BoolVar(&selection.Gaps, "gaps", false, "print the live versions that missing blocks left, instead of failing")
-	buildOptions := addReadFlags(command)
+	buildOptions, isRaw := addReadFlags(command), addRawFlag(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		selection.Prefix = getArgument(session.arguments, 0, selection.Prefix)
+		selection.Prefix, selection.Raw = getArgument(session.arguments, 0, selection.Prefix), *isRaw
 		if selection.Since == standardStream {
 			var err error
 			if selection.Since, err = readCursor(ctx); err != nil {
@@ -114,10 +114,10 @@ func (p *changePrinter) printFeed(ctx context.Context, node *client.Client) (str
 		}
 		line := append(protocol.StreamChange(nil, change, protocol.KeepBuffer), '\n')
 		p.hasStarted, held, heldBytes = true, append(held, line), heldBytes+len(line)
-		if change.Cursor == "" && (!change.Gap || !isInGap) {
+		if change.Cursor == "" && !change.Merged && (!change.Gap || !isInGap) {
 			blockCount++
 		}
-		if isInGap = change.Gap; p.selection.Follow && change.Cursor == "" && heldBytes < maxHeldChangeBytes {
+		if isInGap = change.Gap || isInGap && change.Merged; p.selection.Follow && change.Cursor == "" && heldBytes < maxHeldChangeBytes {
 			continue
 		}
 		for _, line := range held {

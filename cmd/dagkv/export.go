@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -17,14 +18,15 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Save the current values as JSON Lines, or the history as a CAR file",
-		Long: `Save the winning value of each key as JSON Lines. That omits deletes and the other versions
-of a conflict: --conflicts saves those versions, and --format car the whole history.`,
+		Long: `Save the value of each key as JSON Lines, documents merged and with their ranks. That omits deletes and the
+edits that have lost a conflict: --conflicts saves their versions, and --format car the whole history.`,
 		Args: acceptArgumentOrFlag("out"),
 	}
 	outputFile, format := addOutputFlag(command), addFormatFlag(command)
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
 	isStaged := command.Flags().Bool("staged", false, "save the writes that wait for a missing block instead")
 	isConflicts := command.Flags().Bool("conflicts", false, "save every live version of the conflicting keys instead, each winner last")
+	isRaw := addRawFlag(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		path, selection := getArgument(session.arguments, 0, *outputFile), buildSelection(nil)
 		if filepath.Ext(path) == "."+formatCAR && !command.Flags().Changed("format") {
@@ -46,12 +48,39 @@ of a conflict: --conflicts saves those versions, and --format car the whole hist
 			return errors.New("--format car exports the whole history; it takes no --prefix, --start-after or --limit")
 		case *format == formatCAR:
 			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportHistory(ctx, output, buildOptions()...) })
-		case path == standardStream && session.output.isTerminal:
+		}
+		if selection.Raw = *isRaw; path == standardStream && session.output.isTerminal {
 			session.output.asJSON = true
 			return session.output.printRecords(session.Scan(ctx, selection, buildOptions()...))
 		}
-		return saveOutput(session.output, path, func(output io.Writer) error { return session.Export(ctx, selection, output, buildOptions()...) })
+		var counter conflictLineCounter
+		err := saveOutput(session.output, path, func(output io.Writer) error {
+			return session.Export(ctx, selection, io.MultiWriter(output, &counter), buildOptions()...)
+		})
+		if err == nil && counter.lineCount > 0 {
+			printWarning("the export omits the conflicting edits of some keys: %d; --conflicts saves them", counter.lineCount)
+		}
+		return err
 	})
+}
+
+// conflictLineCounter counts the lines of a scan that have the field "conflicts". Within a string, its quotes would be escaped.
+type conflictLineCounter struct {
+	lineCount int
+	// tail is the end of the previous chunks, which may have the start of the field.
+	tail []byte
+}
+
+func (c *conflictLineCounter) Write(chunk []byte) (int, error) {
+	const field = `,"conflicts":`
+	const overlapBytes = len(field) - 1
+	c.tail = append(c.tail, chunk[:min(len(chunk), overlapBytes)]...)
+	c.lineCount += bytes.Count(c.tail, []byte(field)) + bytes.Count(chunk, []byte(field))
+	if len(chunk) > overlapBytes {
+		c.tail = append(c.tail[:0], chunk[len(chunk)-overlapBytes:]...)
+	}
+	c.tail = c.tail[max(0, len(c.tail)-overlapBytes):]
+	return len(chunk), nil
 }
 
 func exportStaged(ctx context.Context, session *session, output io.Writer, options []client.Option) error {

@@ -172,6 +172,10 @@ func addReadFlags(command *cobra.Command) func() []client.Option {
 	}
 }
 
+func addRawFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("raw", false, "give documents as they are stored: with their stamps, and without merging concurrent patches")
+}
+
 // addScanFlags adds the flags that select keys. The prefix may also be the first argument.
 func addScanFlags(command *cobra.Command) func(arguments []string) dagkv.ScanOptions {
 	var selection dagkv.ScanOptions

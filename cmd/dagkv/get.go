@@ -7,30 +7,34 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv/client"
-	"github.com/norvane/dagkv/internal/document"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get KEY",
 		Short: "Print the value of a key",
-		Long:  "Print the value of a key: the exact bytes to a pipe or file, escaped text to a terminal.\nThe exit code is 3 when the key is absent.",
+		Long:  "Print the value of a key: the exact bytes to a pipe or file, escaped text to a terminal.\nA key that has been patched is printed as its merged document. The exit code is 3 when the key is absent.",
 		Args:  requireArguments(1, 1),
 	}
 	buildOptions := addReadFlags(command)
-	asDocument := command.Flags().Bool("document", false, "print the JSON object that merges concurrent patches, without its stamps")
+	asDocument := command.Flags().Bool("document", false, "require a JSON object, and print it compactly")
+	listsConflicts := command.Flags().Bool("conflicts", false, "print the document with the edits that are not part of it, as JSON")
+	isRaw := addRawFlag(command)
+	command.MarkFlagsMutuallyExclusive("raw", "document")
+	command.MarkFlagsMutuallyExclusive("raw", "conflicts")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		if *asDocument {
-			return printDocument(ctx, session, buildOptions())
+		if *asDocument || *listsConflicts {
+			return printDocument(ctx, session, *listsConflicts, buildOptions())
 		}
-		record, err := session.Get(ctx, session.arguments[0], buildOptions()...)
+		getRecord := session.Get
+		if *isRaw {
+			getRecord = session.GetRaw
+		}
+		record, err := getRecord(ctx, session.arguments[0], buildOptions()...)
 		// The winner may be a tombstone that hides a concurrent edit.
 		if record.ConflictCount > 0 && (err != nil || !session.output.asJSON) {
-			advice := `"dagkv versions" lists them`
-			if bytes.Contains(record.Value, []byte(`"`+document.StampsName+`":`)) {
-				advice += ", and --document merges their patches"
-			}
-			printWarning("the key has %d live versions; %s", record.ConflictCount+1, advice)
+			warnOfConflicts(record.ConflictCount, record.Value)
 		}
 		if err != nil {
 			return err
@@ -47,15 +51,28 @@ func newGetCommand() *cobra.Command {
 	})
 }
 
-func printDocument(ctx context.Context, session *session, options []client.Option) error {
+// warnOfConflicts takes a nil value for a deleted key.
+func warnOfConflicts(conflictCount int, value []byte) {
+	if bytes.HasPrefix(value, []byte("{")) {
+		printWarning(`the value omits conflicting edits: %d; "dagkv get --conflicts" lists them`, conflictCount)
+	} else {
+		printWarning(`the key has %d live versions; "dagkv versions" lists them`, conflictCount+1)
+	}
+}
+
+func printDocument(ctx context.Context, session *session, listsConflicts bool, options []client.Option) error {
 	merged, err := session.GetDocument(ctx, session.arguments[0], options...)
-	if merged.ConflictCount > 0 && (err != nil || !session.output.asJSON) {
-		printWarning(`the document omits %d of the key's %d live versions; "dagkv versions" lists them`, merged.ConflictCount, len(merged.Versions))
+	if merged.ConflictCount > 0 && (err != nil || !session.output.asJSON && !listsConflicts) {
+		warnOfConflicts(merged.ConflictCount, merged.Value)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if session.output.asJSON {
+	case listsConflicts:
+		body := protocol.EncodeDocumentWithConflicts(merged)
+		// A patch that resolves them needs these versions as its condition.
+		return session.output.printJSONLine(protocol.AppendVersionsField(body, merged.Versions))
+	case session.output.asJSON:
 		return session.output.printDocument(merged)
 	}
 	return session.output.printJSONLine(append(merged.Value, '\n'))

@@ -12,10 +12,12 @@ import (
 func newScanCommand() *cobra.Command {
 	command := &cobra.Command{Use: "scan [PREFIX]", Short: "List keys and values in key order", Args: acceptArgumentOrFlag("prefix")}
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
-	asDocuments := command.Flags().Bool("documents", false, "list only JSON objects, with their concurrent patches merged and without stamps")
+	asDocuments := command.Flags().Bool("documents", false, "list only JSON objects, which --json nests instead of quoting them")
+	isRaw := addRawFlag(command)
+	command.MarkFlagsMutuallyExclusive("raw", "documents")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		selection := buildSelection(session.arguments)
-		if *asDocuments {
+		if selection.Raw = *isRaw; *asDocuments {
 			return printDocuments(ctx, session, selection, buildOptions())
 		}
 		if session.output.asJSON && !session.output.isTerminal {

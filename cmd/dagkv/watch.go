@@ -27,9 +27,9 @@ func newWatchCommand() *cobra.Command {
 	command.Flags().StringVar(&watcher.selection.Cursor, "cursor", "", "resume after the event with this `cursor`")
 	command.Flags().IntVar(&watcher.limit, "limit", 0, "exit after this `count` of events; 0 is unlimited")
 	command.Flags().BoolVar(&watcher.selection.Conflicts, "conflicts", false, "also print an unchanged value when an edit loses to it")
-	buildOptions := addReadFlags(command)
+	buildOptions, isRaw := addReadFlags(command), addRawFlag(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		watcher.session = session
+		watcher.session, watcher.selection.Raw = session, *isRaw
 		watcher.selection.Prefix = getArgument(session.arguments, 0, watcher.selection.Prefix)
 		if err := watcher.run(ctx, buildOptions()); ctx.Err() == nil {
 			return err

@@ -1,5 +1,5 @@
 // Command workorders keeps work orders as documents. A dispatcher and an offline technician
-// edit the same order, and both edits survive without any code that resolves conflicts.
+// edit the same order, and every edit is visible or is reported as a conflict.
 //
 //	go run ./examples/workorders
 package main
@@ -44,23 +44,31 @@ func runScenario() error {
 		return err
 	}
 
-	fmt.Println("2. Offline, Ana completes 1042. Later the dispatcher marks it urgent and on site, and swaps the other two.")
+	fmt.Println("2. Offline, Ana completes 1042 in 45 minutes. Later the dispatcher books 10 on it, marks it urgent and on site, and swaps the other two.")
 	if err := pair.ReopenTechnician(ctx); err != nil {
 		return err
 	}
-	offline, offlineError := patchOrders(ctx, pair.Technician, order{ID: "1042", Status: "completed"})
+	offline, offlineError := patchOrders(ctx, pair.Technician, order{ID: "1042", Status: "completed", Minutes: 45})
 	online, onlineError := patchOrders(ctx, pair.Dispatcher,
-		order{ID: "1042", Priority: "urgent", Status: "on site"}, order{ID: "1043", Assignment: colleague}, order{ID: "1044", Assignment: mine})
+		order{ID: "1042", Priority: "urgent", Status: "on site", Minutes: 10}, order{ID: "1043", Assignment: colleague}, order{ID: "1044", Assignment: mine})
 	if err := errors.Join(offlineError, onlineError, pair.ReopenTechnician(ctx, pair.Dispatcher.Address())); err != nil {
 		return err
 	}
 
-	fmt.Println("3. The tablet reconnects. It shows both edits of 1042.")
+	fmt.Println("3. The tablet reconnects. The minutes add up, and the higher rank decides the status.")
 	if err := printOrders(ctx, pair.Technician, mine, online); err != nil {
 		return err
 	}
-	fmt.Println("4. So does the dispatcher.")
-	return printOrders(ctx, pair.Dispatcher, mine, offline)
+	fmt.Println("4. The dispatcher sees the same, and confirms the status, which ends the conflict on the tablet too.")
+	if err := printOrders(ctx, pair.Dispatcher, mine, offline); err != nil {
+		return err
+	}
+	confirmed, err := confirmStatus(ctx, pair.Dispatcher, "1042", "completed")
+	if err != nil {
+		return err
+	}
+	fmt.Println("5. The tablet lists Ana's orders again.")
+	return printOrders(ctx, pair.Technician, mine, confirmed.Position)
 }
 
 // patchOrders returns the position of the last write.
@@ -82,7 +90,10 @@ func printOrders(ctx context.Context, node *dagkv.Node, selected assignment, pos
 	}
 	orders, err := listOrders(ctx, node, selected)
 	for _, current := range orders {
-		fmt.Printf("   %s %s: %s, %s\n", current.ID, current.Summary, current.Priority, current.Status)
+		fmt.Printf("   %s %s: %s, %s, %d minutes\n", current.ID, current.Summary, current.Priority, current.Status, current.Minutes)
+		for _, conflict := range current.Conflicts {
+			fmt.Printf("        conflict: %s was also set to %s\n", conflict.Path, conflict.Value)
+		}
 	}
 	return err
 }

@@ -1,231 +1,158 @@
-// Package document merges concurrent edits of a JSON object by top-level member. It does no I/O and reads no clock.
+// Package document merges concurrent edits of a JSON object. It does no I/O and reads no clock.
 //
-// The stored form is the object with one further member, which has the origin and the stamp of each patched member:
+// Each leaf that a patch names gets an entry with a dot, and the document has a version vector. A merge drops an entry only if
+// another version has seen and replaced it. Of the remaining entries of a leaf one wins, and those with another value are conflicts.
+// So each edit is visible, is reported, or was replaced by a caller who could read it.
 //
-//	{"status":"completed","_dagkv":{"origin":1799000000000,"checksum":2745614148,"times":{"status":1799000360000},"ranks":{"status":5}}}
-//
-// Names and values keep their order and their bytes, apart from whitespace between tokens. See journal/documents.md.
+// Names and values keep their order and their bytes, apart from whitespace between tokens.
+// docs/formats.md has the stored form, and journal/document-dots.md the reasons.
 package document
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"strconv"
+	"maps"
+	"slices"
 )
 
 const (
-	// StampsName is the reserved member that holds the stamps.
+	// StampsName is the reserved member that holds the origin, the version vector and the dots.
 	StampsName = "_dagkv"
 	// MaxMergedBytes bounds the names and values of a merge, which can exceed those of each version.
 	MaxMergedBytes = 4 << 20
-	// maxTime is the greatest integer that every JSON parser reads exactly. Times saturate there.
-	maxTime = 1<<53 - 1
+	// spareMembers is how many members a patch can add before the list is copied.
+	spareMembers = 4
 )
 
 // Errors that errors.Is tells apart.
 var (
 	// ErrNotDocument is a winning value that is not a JSON object, or whose stamps are malformed.
 	ErrNotDocument = errors.New("the value is not a document")
-	// ErrLowerRank is a patch of a member whose rank is higher than the patch's.
+	// ErrNotCounter is an addition to a member that is not an integer, or whose total would overflow.
+	ErrNotCounter = errors.New("the member cannot be added to")
+	// ErrLowerRank is a patch of a leaf whose rank is higher than the patch's.
 	ErrLowerRank = errors.New("the rank is too low")
-	// ErrTooLarge is a merge that exceeds MaxMergedBytes.
-	ErrTooLarge = errors.New("the merged document is too large")
+	// ErrTooLarge is a document that exceeds MaxMergedBytes, MaxWriters or the limit of EncodeStored.
+	ErrTooLarge = errors.New("the document is too large")
 )
 
-// member is one top-level member with its stamp. An unstamped member has rank and time 0.
-type member struct {
-	// name is unescaped and identifies the member. quotedName is its JSON text.
-	name, quotedName []byte
-	// value is compact JSON. It is nil for a removed member, which keeps its stamp.
-	value []byte
-	time  uint64
-	rank  uint32
+// Origin identifies the value that was put, or the tombstone, on which the patches of a document build. It is zero if the key had no version.
+type Origin struct {
+	time uint64
+	// checksum tells apart the values and tombstones that have the same time. It is 0 in the oldest stamps, and then matches any.
+	checksum uint64
 }
 
-// getNextTime returns the time that a patch at the time clock gives m.
-func (m *member) getNextTime(clock uint64) uint64 { return min(max(clock, m.time+1), maxTime) }
-
-func compareMembers(a, b *member) int {
-	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.time, b.time), bytes.Compare(a.value, b.value))
+// Matches reports whether versions with the origins o and other merge.
+func (o Origin) Matches(other Origin) bool {
+	return o.time == other.time && (o.checksum == other.checksum || o.checksum == 0 || other.checksum == 0)
 }
+
+// computeChecksum is never 0. It depends on the value and not on its version, which changes if the write is reissued.
+func computeChecksum(object []byte) uint64 { return uint64(crc32.ChecksumIEEE(object)) + 1 }
 
 // Document is the merge of some versions of one key. The zero value is the document of a key without versions.
 type Document struct {
-	// origin is the time of the plain value or tombstone that was first patched, or 0.
-	origin uint64
-	// originChecksum tells apart the values and tombstones that have the same time. It is 0 if the stamps have none, and then matches any.
-	originChecksum uint64
+	origin  Origin
+	members memberList
+	vector  versionVector
+	// lastEdits has the dot of the patch that wrote each merged version.
+	lastEdits []Dot
 	// hasStamps says that the parsed value has the member StampsName.
 	hasStamps bool
-	members   memberList
-	// table finds members by name, once there are more than maxUnindexedMembers.
-	table []int32
 }
 
-// Reset makes d the empty document that follows a tombstone of the time origin. It keeps the memory of a small d.
-func (d *Document) Reset(origin uint64) {
+// Reset makes d the empty document that follows a tombstone of the time originTime. It keeps the memory of a small d.
+func (d *Document) Reset(originTime uint64) {
 	head := d.members.head
 	if cap(head) > 2*maxUnindexedMembers {
 		head = nil
 	}
 	clear(head)
-	d.origin, d.originChecksum, d.hasStamps, d.members, d.table = origin, 0, false, memberList{head: head[:0]}, nil
-	if origin > 0 {
-		d.originChecksum = computeOriginChecksum(nil)
+	*d = Document{origin: Origin{time: originTime}, members: memberList{head: head[:0]}}
+	if originTime > 0 {
+		d.origin.checksum = computeChecksum(nil)
 	}
 }
 
-// computeOriginChecksum is never 0. It depends on the value and not on its version, which changes if the write is reissued.
-func computeOriginChecksum(object []byte) uint64 { return uint64(crc32.ChecksumIEEE(object)) + 1 }
-
-// Merge adds a live version that lost to the one that d was parsed from. It reports false for a conflict: a value
-// of another origin, or one that is not a document. d does not alias value afterwards.
-func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err error) {
-	var other Document
-	if other.Parse(value, versionTime) != nil || other.origin != d.origin {
-		return false, nil //nolint:nilerr // Only the winner must be a document.
+// Parse replaces d by the winning version of a key, and aliases value. A value without stamps has the origin versionTime, with its own checksum.
+// Of two members with one name the later counts, as in most JSON parsers.
+func (d *Document) Parse(value []byte, versionTime uint64) error {
+	d.Reset(versionTime)
+	object, memberCount, err := compactObject(removeByteOrderMark(value), storedOptions...)
+	if err != nil {
+		return fmt.Errorf("%w: it %w", ErrNotDocument, err)
 	}
-	if d.originChecksum = cmp.Or(d.originChecksum, other.originChecksum); other.originChecksum != 0 && other.originChecksum != d.originChecksum {
-		return false, nil
-	}
-	for _, candidate := range other.members.All() {
-		current := d.findMember(candidate.name)
-		if current == nil {
-			quotedName := bytes.Clone(candidate.quotedName)
-			name := quotedName[1 : len(quotedName)-1]
-			if !bytes.Equal(name, candidate.name) {
-				name = bytes.Clone(candidate.name)
-			}
-			current = d.addMember(member{name: name, quotedName: quotedName})
-		}
-		if compareMembers(candidate, current) > 0 {
-			current.value, current.time, current.rank = bytes.Clone(candidate.value), candidate.time, candidate.rank
+	var stamps []byte
+	d.members.head = slices.Grow(d.members.head, memberCount+spareMembers)
+	for parsed := range splitMembers(object) {
+		if string(parsed.name) == StampsName {
+			stamps = parsed.value
+		} else {
+			d.members.ensureMember(parsed.name, parsed.quotedName).value = parsed.value
 		}
 	}
-	if sizeBytes := d.countMemberBytes(); sizeBytes > MaxMergedBytes {
-		return false, fmt.Errorf("%w: its concurrent versions have over %d bytes of members", ErrTooLarge, MaxMergedBytes)
+	if d.hasStamps = stamps != nil; !d.hasStamps {
+		d.origin.checksum = computeChecksum(object)
+	} else if !d.parseStamps(stamps) {
+		return fmt.Errorf("%w: its member %q is reserved for stamps, and has something else", ErrNotDocument, StampsName)
 	}
-	return true, nil
-}
-
-// countMemberBytes bounds the size of EncodeObject's result.
-func (d *Document) countMemberBytes() int {
-	sizeBytes := len("{}")
-	for _, current := range d.members.All() {
-		sizeBytes += len(current.quotedName) + len(current.value) + len(":,")
-	}
-	return sizeBytes
-}
-
-// Apply sets or removes each member of patch, at the time clock in Unix milliseconds. After an error d is unchanged.
-func (d *Document) Apply(patch *Patch, clock int64) error {
-	for i := range patch.members {
-		change := &patch.members[i]
-		if current := d.findMember(change.name); current != nil && change.rank < current.rank {
-			return fmt.Errorf("%w: member %.64q has rank %d, and the patch has rank %d", ErrLowerRank, change.name, current.rank, change.rank)
-		}
-	}
-	for _, change := range patch.members {
-		current := d.findMember(change.name)
-		if current == nil {
-			current = d.addMember(change)
-		}
-		current.value, current.rank = change.value, change.rank
-		current.time = current.getNextTime(uint64(max(clock, 0)))
-	}
+	d.resolve()
 	return nil
 }
 
-// GetReplacedTime returns the latest time of the origin and of the members that patch changes.
-func (d *Document) GetReplacedTime(patch *Patch) uint64 {
-	replacedTime := d.origin
-	for i := range patch.members {
-		if current := d.findMember(patch.members[i].name); current != nil {
-			replacedTime = max(replacedTime, current.time)
-		}
+func (d *Document) resolve() {
+	for _, member := range d.members.All() {
+		member.resolve(false)
 	}
-	return replacedTime
 }
 
-// IsPatchOf reports whether Apply at the time clock can have turned base into d, and has dated a member at most maxLead after clock.
-func (d *Document) IsPatchOf(base *Document, clock, maxLead uint64) bool {
-	if d.origin != base.origin || d.originChecksum != base.originChecksum {
+// MayHaveStamps is a quick test that holds for each value that a patch has stored, and for few others.
+func MayHaveStamps(value []byte) bool {
+	return bytes.HasSuffix(value, []byte("}}")) && bytes.Contains(value, []byte(`"`+StampsName+`":{`))
+}
+
+// MayHaveConflicts is a quick test that holds for each value in which a patch has stored a conflict.
+func MayHaveConflicts(value []byte) bool {
+	return bytes.HasSuffix(value, []byte("}]}}")) && MayHaveStamps(value)
+}
+
+// HasStamps reports whether the parsed value has the member StampsName.
+func (d *Document) HasStamps() bool { return d.hasStamps }
+
+// IsPatched reports whether d has an edit that is not part of its origin.
+func (d *Document) IsPatched() bool {
+	for _, member := range d.members.All() {
+		if member.getLegacyDot() != baseDot {
+			return true
+		}
+	}
+	return len(d.vector.dots) > 0
+}
+
+// GetOrigin returns the origin of d.
+func (d *Document) GetOrigin() Origin { return d.origin }
+
+// CountWriters returns the size of the version vector, which MaxWriters bounds.
+func (d *Document) CountWriters() int { return len(d.vector.dots) }
+
+// IsUnchangedBy reports whether a put of value would add nothing to d: it is the object on which the patches build, or the visible one.
+// A document without patches must have its ranks too.
+func (d *Document) IsUnchangedBy(value []byte) bool {
+	var other Document
+	if other.Parse(value, 0) != nil || !d.IsPatched() && !maps.Equal(d.ListRanks(), other.ListRanks()) {
 		return false
 	}
-	hasCurrentStamp, commonCount := false, 0
-	for _, current := range d.members.All() {
-		var previous member
-		if found := base.findMember(current.name); found != nil {
-			previous = *found
-			commonCount++
-		}
-		if compareMembers(current, &previous) == 0 {
-			continue
-		}
-		if current.rank < previous.rank || current.time != previous.getNextTime(clock) {
-			return false
-		}
-		hasCurrentStamp = hasCurrentStamp || current.time <= clock+maxLead
+	object := other.EncodeObject()
+	if other.hasStamps {
+		other.origin.checksum = computeChecksum(object)
 	}
-	return hasCurrentStamp && commonCount == base.members.count
+	return other.origin.checksum == d.origin.checksum && d.IsPatched() || areValuesEqual(object, d.EncodeObject())
 }
 
-// EncodeObject returns the JSON object without its stamps.
+// EncodeObject returns the visible JSON object, without its stamps.
 func (d *Document) EncodeObject() []byte {
-	return append(d.appendMembers(make([]byte, 0, d.countMemberBytes())), '}')
-}
-
-// EncodeStored returns the JSON object with its stamps. They come last and in the order of
-// the members, so that successive versions differ in few bytes, which is what sync sends.
-func (d *Document) EncodeStored() []byte {
-	const envelopeBytes, stampBytes = 96, 16
-	sizeBytes := d.countMemberBytes() + envelopeBytes
-	for _, current := range d.members.All() {
-		if current.time > 0 {
-			sizeBytes += len(current.quotedName) + stampBytes
-		}
-	}
-	buffer := d.appendMembers(make([]byte, 0, sizeBytes))
-	if len(buffer) > len("{") {
-		buffer = append(buffer, ',')
-	}
-	buffer = strconv.AppendUint(append(buffer, `"`+StampsName+`":{"origin":`...), d.origin, 10)
-	if d.originChecksum > 0 {
-		buffer = strconv.AppendUint(append(buffer, `,"checksum":`...), d.originChecksum, 10)
-	}
-	buffer = d.appendStamps(buffer, `,"times":{`, func(m *member) uint64 { return m.time })
-	buffer = d.appendStamps(buffer, `,"ranks":{`, func(m *member) uint64 { return uint64(m.rank) })
-	return append(buffer, "}}"...)
-}
-
-// appendMembers appends the object without its closing brace to an empty buffer.
-func (d *Document) appendMembers(buffer []byte) []byte {
-	buffer = append(buffer, '{')
-	for _, current := range d.members.All() {
-		if current.value != nil {
-			if len(buffer) > len("{") {
-				buffer = append(buffer, ',')
-			}
-			buffer = append(append(append(buffer, current.quotedName...), ':'), current.value...)
-		}
-	}
-	return buffer
-}
-
-// appendStamps appends opening and an object of the numbers that are not 0, or nothing if there is none.
-func (d *Document) appendStamps(buffer []byte, opening string, getNumber func(*member) uint64) []byte {
-	separator := opening
-	for _, current := range d.members.All() {
-		if number := getNumber(current); number > 0 {
-			buffer = append(append(append(buffer, separator...), current.quotedName...), ':')
-			buffer, separator = strconv.AppendUint(buffer, number, 10), ","
-		}
-	}
-	if separator != opening {
-		buffer = append(buffer, '}')
-	}
-	return buffer
+	return append(appendMembers(make([]byte, 0, countBytes(&d.members)), &d.members), '}')
 }

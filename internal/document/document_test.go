@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
+	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -19,43 +21,262 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-// patchValue returns the stored form of value, whose version has the time 7, after a patch at the time 100.
-func patchValue(value, text string, ranks map[string]uint32) (string, error) {
+const maxStoredBytes = 1 << 20
+
+// mergeValues returns the document of values, the winner first, whose versions have the time 7.
+func mergeValues(t testing.TB, values ...string) *Document {
+	t.Helper()
 	var d Document
-	patch, err := ParsePatch([]byte(text), ranks)
-	if err == nil {
-		err = d.Parse([]byte(value), 7)
+	requireNoError(t, d.Parse([]byte(values[0]), 7))
+	for _, value := range values[1:] {
+		if isMerged, err := d.Merge([]byte(value), 7); !isMerged {
+			t.Fatalf("%s does not merge: %v", value, err)
+		}
 	}
+	return &d
+}
+
+func applyOptions(d *Document, options PatchOptions, dot Dot, isConditional bool) (string, error) {
+	patch, err := ParsePatch(options)
 	if err == nil {
-		err = d.Apply(patch, 100)
+		_, err = d.Apply(patch, dot, isConditional)
 	}
-	return string(d.EncodeStored()), err
+	if err != nil {
+		return "", err
+	}
+	stored, err := d.EncodeStored(maxStoredBytes)
+	return string(stored), err
+}
+
+// patchValues returns the stored form of the merge of values after an unconditional patch.
+func patchValues(t testing.TB, dot Dot, options PatchOptions, values ...string) string {
+	t.Helper()
+	stored, err := applyOptions(mergeValues(t, values...), options, dot, false)
+	requireNoError(t, err)
+	return stored
+}
+
+func makePatch(text string) PatchOptions { return PatchOptions{Object: []byte(text)} }
+
+// expectDocument takes conflicts as "PATH=VALUE", separated by spaces.
+func expectDocument(t *testing.T, d *Document, expectedValue, expectedConflicts string) {
+	t.Helper()
+	conflicts, _ := d.ListConflicts(maxStoredBytes)
+	var texts []string
+	for _, conflict := range conflicts {
+		switch {
+		case conflict.IsTotal:
+			texts = append(texts, fmt.Sprintf("%s%+d", conflict.Path, conflict.Total))
+		case conflict.IsTruncated:
+			texts = append(texts, conflict.Path+"...")
+		default:
+			texts = append(texts, conflict.Path+"="+string(conflict.Value))
+		}
+	}
+	if value, actual := string(d.EncodeObject()), strings.Join(texts, " "); value != expectedValue || actual != expectedConflicts || d.CountConflicts() != len(texts) {
+		t.Errorf("got %s with the conflicts %q, expected %s with %q", value, actual, expectedValue, expectedConflicts)
+	}
 }
 
 func TestStoredForm(t *testing.T) {
+	const writers = `"writers":[["AAAAAAAB",100]]`
 	for _, test := range []struct {
-		name, value, patch, expected string
-		ranks                        map[string]uint32
+		name, value string
+		options     PatchOptions
+		expected    string
 	}{
-		{"order, digits and escapes", `{"z":12345678901234567890123,"a":1.10,"s":"\u00e9\/\\","n":null}`, `{"m":1E400,"a":-0}`,
-			`{"z":12345678901234567890123,"a":-0,"s":"\u00e9\/\\","n":null,"m":1E400,"_dagkv":{"origin":7,"times":{"a":100,"m":100}}}`, nil},
-		{"whitespace", " {\n\"a\" : [ 1, \"x y\" ] }\n", `{ "b" : { "c" : null } }`,
-			`{"a":[1,"x y"],"b":{"c":null},"_dagkv":{"origin":7,"times":{"b":100}}}`, nil},
-		{"removal", `{"a":1}`, `{"a":null}`, `{"_dagkv":{"origin":7,"times":{"a":100},"ranks":{"a":2}}}`, map[string]uint32{"a": 2}},
-		{"empty patch", `{}`, `{}`, `{"_dagkv":{"origin":7}}`, nil},
-		{"escaped name", `{"\u0061":1}`, `{"a":2}`, `{"\u0061":2,"_dagkv":{"origin":7,"times":{"\u0061":100}}}`, nil},
-		{"duplicate in a plain value", `{"a":1,"b":2,"a":3}`, `{}`, `{"a":3,"b":2,"_dagkv":{"origin":7}}`, nil},
-		{"half a surrogate pair", `{"a":"\ud83d"}`, `{}`, `{"a":"\ud83d","_dagkv":{"origin":7}}`, nil},
-		{"stamp ahead of the clock", `{"_dagkv":{"origin":3,"times":{"a":500,"b":9},"later":[]},"a":1}`, `{"a":2}`,
-			`{"a":2,"_dagkv":{"origin":3,"times":{"a":501,"b":9}}}`, nil},
-		{"saturated time", `{"_dagkv":{"origin":3,"times":{"a":9007199254740991}}}`, `{"a":2}`,
-			`{"a":2,"_dagkv":{"origin":3,"times":{"a":9007199254740991}}}`, nil},
+		{"order, digits and escapes", `{"z":12345678901234567890123,"a":1.10,"s":"\u00e9\/\\","n":null}`, makePatch(`{"m":1E400,"a":-0}`),
+			`{"z":12345678901234567890123,"a":-0,"s":"\u00e9\/\\","n":null,"m":1E400,"_dagkv":{BASE,` + writers + `,"dots":{"a":[0,100],"m":[0,100]}}}`},
+		{"whitespace and a nested removal", " {\n\"a\" : [ 1, \"x y\" ] }\n", makePatch(`{ "b" : { "c/~" : null } }`),
+			`{"a":[1,"x y"],"b":{},"_dagkv":{BASE,` + writers + `,"dots":{"b/c~1~0":[0,100]}}}`},
+		{"inherited dot and rank", `{}`, PatchOptions{Object: []byte(`{"a":{"b":1,"c":2}}`), Ranks: map[string]uint32{"a": 2, "/a/c": 3}},
+			`{"a":{"b":1,"c":2},"_dagkv":{BASE,` + writers + `,"dots":{"a":[0,100,2],"a/c":[0,100,3]}}}`},
+		{"counters", `{"a":10}`, PatchOptions{Add: map[string]int64{"/a": -2, "/b": 1}},
+			`{"a":8,"b":1,"_dagkv":{BASE,` + writers + `,"totals":{"a":[[-1,0],[0,100,-2]],"b":[[-1,1],[0,100,1]]},"others":[{"path":"a","dot":[-1,0],"text":"10"}]}}`},
+		{"replacement", `{"a":{"b":1,"c":2}}`, PatchOptions{Object: []byte(`{"a":{"d":null}}`), Replace: []string{"/a"}},
+			`{"a":{"d":null},"_dagkv":{BASE,` + writers + `,"dots":{"a":[0,100],"a/b":[0,100],"a/c":[0,100]}}}`},
+		{"document that a patch has created", `{}`, PatchOptions{Object: []byte(`{"a":1,"b":2,"c":3}`), Ranks: map[string]uint32{"a": 2}},
+			`{"a":1,"b":2,"c":3,"_dagkv":{BASE,` + writers + `,"root":[0,100],"dots":{"a":[0,100,2]}}}`},
+		{"empty patch", `{}`, makePatch(`{}`), `{"_dagkv":{BASE}}`},
+		{"escaped name", `{"\u0061":1}`, makePatch(`{"a":2}`), `{"\u0061":2,"_dagkv":{BASE,` + writers + `,"dots":{"a":[0,100]}}}`},
+		{"duplicate in a plain value", `{"a":1,"b":2,"a":3}`, makePatch(`{}`), `{"a":3,"b":2,"_dagkv":{BASE}}`},
+		{"half a surrogate pair", `{"a":"\ud83d"}`, makePatch(`{}`), `{"a":"\ud83d","_dagkv":{BASE}}`},
+		{"stamps of an earlier release", `{"_dagkv":{"origin":3,"times":{"a":500,"b":9,"c":8},"ranks":{"c":1},"later":[]},"a":1,"c":2}`, makePatch(`{"a":2}`),
+			`{"a":2,"c":2,"_dagkv":{"base":[3,0],"times":{"a":500,"c":8,"b":9},"ranks":{"c":1},` + writers + `,"dots":{"a":[0,100],"b":[-2,9]}}}`},
 	} {
 		var compact bytes.Buffer
 		requireNoError(t, json.Compact(&compact, []byte(test.value)))
-		test.expected = strings.Replace(test.expected, `"origin":7`, fmt.Sprint(`"origin":7,"checksum":`, uint64(crc32.ChecksumIEEE(compact.Bytes()))+1), 1)
-		if stored, err := patchValue(test.value, test.patch, test.ranks); err != nil || stored != test.expected {
-			t.Errorf("%s: got %s, %v, expected %s", test.name, stored, err, test.expected)
+		expected := strings.Replace(test.expected, "BASE", fmt.Sprintf(`"base":[7,%d]`, uint64(crc32.ChecksumIEEE(compact.Bytes()))+1), 1)
+		if stored := patchValues(t, Dot{1, 100}, test.options, test.value); stored != expected {
+			t.Errorf("%s: got %s, expected %s", test.name, stored, expected)
+		}
+	}
+}
+
+func TestConflictPersistsUntilAConditionalPatchNamesIt(t *testing.T) {
+	const base = `{"status":"assigned"}`
+	completed := patchValues(t, Dot{1, 100}, PatchOptions{Object: []byte(`{"status":"completed"}`), Ranks: map[string]uint32{"status": 3}}, base)
+	stored := patchValues(t, Dot{3, 300}, makePatch(`{"eta":1}`), patchValues(t, Dot{2, 200}, makePatch(`{"status":"held"}`), base), completed)
+	expectDocument(t, mergeValues(t, stored), `{"status":"completed","eta":1}`, `/status="held"`)
+	if _, err := applyOptions(mergeValues(t, stored), makePatch(`{"status":"open"}`), Dot{4, 400}, false); !errors.Is(err, ErrLowerRank) {
+		t.Errorf("got error %v, expected ErrLowerRank", err)
+	}
+	stored = patchValues(t, Dot{4, 50}, PatchOptions{Object: []byte(`{"status":"closed"}`), Ranks: map[string]uint32{"status": 3}}, stored)
+	expectDocument(t, mergeValues(t, stored), `{"status":"closed","eta":1}`, `/status="held"`)
+	stored, err := applyOptions(mergeValues(t, stored), makePatch(`{"status":"open"}`), Dot{5, 500}, true)
+	requireNoError(t, err)
+	expectDocument(t, mergeValues(t, stored), `{"status":"open","eta":1}`, "")
+}
+
+func TestConflictsOfOneLeafAreTruncated(t *testing.T) {
+	var versions, expected []string
+	for i := range uint64(maxOverriddenEntries + 4) {
+		versions = append(versions, patchValues(t, Dot{i + 1, i + 100}, makePatch(fmt.Sprintf(`{"a":%d}`, i)), `{}`))
+		expected = append(expected, fmt.Sprint("/a=", i))
+	}
+	stored := patchValues(t, Dot{99, 500}, makePatch(`{"a":"last"}`), versions...)
+	expectDocument(t, mergeValues(t, stored), `{"a":"last"}`, strings.Join(expected[3:len(expected)-1], " ")+" /a...")
+}
+
+func TestCounters(t *testing.T) {
+	const base = `{"count":10,"text":"x","fraction":1.5,"nested":{}}`
+	add := func(amount int64) PatchOptions { return PatchOptions{Add: map[string]int64{"/count": amount}} }
+	first := patchValues(t, Dot{1, 101}, add(-1), patchValues(t, Dot{1, 100}, add(-2), base))
+	second, set := patchValues(t, Dot{2, 100}, add(-3), base), patchValues(t, Dot{3, 50}, makePatch(`{"count":20}`), base)
+	expectDocument(t, mergeValues(t, first, second), strings.Replace(base, "10", "4", 1), "")
+	expectDocument(t, mergeValues(t, first, second, set), strings.Replace(base, "10", "20", 1), "/count-3 /count-3")
+	for _, path := range []string{"/text", "/fraction", "/nested", "/nested/absent", "/count/a"} {
+		if _, err := applyOptions(mergeValues(t, base), PatchOptions{Add: map[string]int64{path: 1}}, Dot{1, 100}, false); !errors.Is(err, ErrNotCounter) {
+			t.Errorf("the addition to %s returned %v, expected ErrNotCounter", path, err)
+		}
+	}
+	if _, err := applyOptions(mergeValues(t, first), add(math.MinInt64), Dot{1, 102}, false); !errors.Is(err, ErrNotCounter) {
+		t.Errorf("the overflow returned %v, expected ErrNotCounter", err)
+	}
+}
+
+// A process that is cloned with its memory continues its writer twice.
+func TestLastEditOfALiveVersionIsNeverDropped(t *testing.T) {
+	base := patchValues(t, Dot{1, 100}, PatchOptions{Object: []byte(`{"a":0}`), Add: map[string]int64{"/n": 2}}, `{}`)
+	first := patchValues(t, Dot{1, 200}, PatchOptions{Object: []byte(`{"a":1,"b":1}`), Add: map[string]int64{"/n": 3}}, base)
+	second := patchValues(t, Dot{1, 300}, PatchOptions{Object: []byte(`{"a":2}`), Add: map[string]int64{"/n": 7}}, base)
+	expectDocument(t, mergeValues(t, second, first), `{"n":9,"a":2,"b":1}`, "/a=1 /n+5")
+}
+
+func TestWriterContinuesOnlyAfterItsOwnLastEdit(t *testing.T) {
+	d := mergeValues(t, patchValues(t, Dot{1, 5000}, makePatch(`{"a":1}`), `{}`))
+	for _, test := range []struct {
+		last         Dot
+		clock        int64
+		isContinued  bool
+		expectedTime uint64
+	}{
+		{Dot{1, 5000}, 6000, true, 6000}, {Dot{1, 5000}, 4500, true, 5001}, {Dot{1, 5000}, 4000, false, 4000},
+		{Dot{1, 5001}, 6000, false, 6000}, {Dot{1, 4999}, 6000, false, 6000}, {Dot{}, 6000, false, 6000},
+	} {
+		if dot := d.NextDot(test.last, test.clock); (dot.writer == 1) != test.isContinued || dot.time != test.expectedTime || !dot.hasWriter() {
+			t.Errorf("NextDot returned %v for %+v", dot, test)
+		}
+	}
+}
+
+func TestWritersAreBounded(t *testing.T) {
+	d := mergeValues(t, `{}`)
+	patch, err := ParsePatch(makePatch(`{"a":1}`))
+	for writer := uint64(1); writer <= MaxWriters && err == nil; writer++ {
+		_, err = d.Apply(patch, Dot{writer, 100}, false)
+	}
+	requireNoError(t, err)
+	stored, err := applyOptions(d, makePatch(`{"a":2}`), Dot{1, 101}, false)
+	requireNoError(t, err)
+	if _, err := applyOptions(mergeValues(t, stored), makePatch(`{"a":3}`), Dot{MaxWriters + 1, 100}, false); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("got error %v, expected ErrTooLarge", err)
+	}
+}
+
+// The paths of the stamps repeat a long name for each of many leaves.
+func TestEncodingEndsAtItsLimit(t *testing.T) {
+	leaves := make(map[string]any)
+	for i := range 20_000 {
+		leaves[fmt.Sprint(i)] = nil
+	}
+	patch, err := json.Marshal(map[string]any{strings.Repeat("x", 500_000): leaves})
+	requireNoError(t, err)
+	if _, err := applyOptions(mergeValues(t, `{}`), PatchOptions{Object: patch}, Dot{1, 100}, false); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("got error %v, expected ErrTooLarge", err)
+	}
+}
+
+func TestStampsOfEarlierReleasesMergeByTheirRule(t *testing.T) {
+	const (
+		first  = `{"a":{"x":1},"b":1,"c":1,"_dagkv":{"origin":3,"times":{"a":10,"b":30,"c":5,"d":9},"ranks":{"c":1}}}`
+		second = `{"a":{"y":2},"b":2,"c":2,"d":2,"_dagkv":{"origin":3,"times":{"a":20,"b":30,"c":50}}}`
+		late   = `{"a":{"z":3},"b":1,"c":1,"_dagkv":{"origin":3,"times":{"a":25,"b":20,"c":6,"d":9},"ranks":{"c":1}}}`
+	)
+	expectDocument(t, mergeValues(t, first, second), `{"a":{"y":2},"b":2,"c":1}`, "")
+	patched := patchValues(t, Dot{1, 100}, PatchOptions{Object: []byte(`{"c":4}`), Ranks: map[string]uint32{"c": 1}}, first, second)
+	expectDocument(t, mergeValues(t, patched, first), `{"a":{"y":2},"b":2,"c":4}`, "")
+	expectDocument(t, mergeValues(t, patched, late), `{"a":{"z":3},"b":2,"c":4}`, "/c=1")
+	expectDocument(t, mergeValues(t, late, patched), `{"a":{"z":3},"b":2,"c":4}`, "/c=1")
+}
+
+func TestRevertOfAStampOfAnEarlierReleaseRestoresItsLoser(t *testing.T) {
+	const (
+		base   = `{"a":{"x":0},"b":{"x":0},"_dagkv":{"origin":3}}`
+		good   = `{"a":{"y":1},"b":{"x":0},"_dagkv":{"origin":3,"times":{"a":10}}}`
+		faulty = `{"a":{"x":2},"b":{"z":2},"_dagkv":{"origin":3,"times":{"a":20,"b":20}}}`
+	)
+	reversion := Reversion{Document: mergeValues(t, faulty, good)}
+	reversion.Undo(mergeValues(t, faulty), mergeValues(t, base))
+	reversion.Exclude(mergeValues(t, good))
+	reversion.Exclude(mergeValues(t, base))
+	requireNoError(t, reversion.Finish(Dot{1, 100}))
+	expectDocument(t, reversion.Document, `{"a":{"y":1},"b":{"x":0}}`, "")
+}
+
+func TestPutStartsANewOriginAndKeepsRanks(t *testing.T) {
+	ranked := PatchOptions{Object: []byte(`{"/a":1,"b":{"c":2,"d":3}}`), Ranks: map[string]uint32{"/a": 1, "/b/d": 2}}
+	patched := patchValues(t, Dot{1, 100}, ranked, `{}`)
+	put, err := PreparePut([]byte(patched), nil, 200, maxStoredBytes)
+	requireNoError(t, err)
+	d := mergeValues(t, string(put))
+	if isMerged, _ := d.Merge([]byte(patched), 7); isMerged || d.IsPatched() || !maps.Equal(d.ListRanks(), map[string]uint32{"/~1a": 1, "/b/d": 2}) {
+		t.Errorf("the put stores %s", put)
+	}
+	if again, err := PreparePut(d.EncodeObject(), d.ListRanks(), 200, maxStoredBytes); !bytes.Equal(again, put) {
+		t.Errorf("the put of the value and its ranks stores %s, %v, expected %s", again, err, put)
+	}
+	for value, expected := range map[string]string{
+		`{"a":1,"\u005fdagkv":{"origin":0}}`: `{"a":1}`, `{"a": {"_dagkv":{"origin":0}}}`: `{"a": {"_dagkv":{"origin":0}}}`, `{"_dagkv":1}`: `{"_dagkv":1}`,
+	} {
+		if put, err := PreparePut([]byte(value), nil, 200, maxStoredBytes); string(put) != expected {
+			t.Errorf("the put of %s stores %s, %v, expected %s", value, put, err, expected)
+		}
+	}
+}
+
+func TestByteOrderMarkIsIgnored(t *testing.T) {
+	for _, value := range []string{"\ufeff{\"é\":1}", "\xff\xfe{\x00\"\x00\xe9\x00\"\x00:\x001\x00}\x00", "\xfe\xff\x00{\x00\"\x00\xe9\x00\"\x00:\x001\x00}"} {
+		expectDocument(t, mergeValues(t, value), `{"é":1}`, "")
+	}
+}
+
+func TestInvalidPatchOptions(t *testing.T) {
+	object := []byte(`{"a":{"b":1}}`)
+	for expected, options := range map[string]PatchOptions{
+		"not a JSON Pointer":          {Add: map[string]int64{"a": 1}},
+		`"/~2" is not a JSON Pointer`: {Replace: []string{"/~2"}},
+		"names no member":             {Add: map[string]int64{"/_dagkv": 1}},
+		`both sets and adds to "/a"`:  {Object: object, Add: map[string]int64{"/a": 1}},
+		`adds to "/a/b/c"`:            {Object: object, Add: map[string]int64{"/a/b/c": 1}},
+		`adds to "/a/c"`:              {Object: object, Add: map[string]int64{"/a/c": 1}, Replace: []string{"/a"}},
+		"is to be replaced":           {Object: object, Replace: []string{"/b"}},
+		"two ranks":                   {Object: object, Ranks: map[string]uint32{"a": 1, "/a": 1}},
+		"takes no additions":          {Object: object, Previous: object, Replace: []string{"/a"}},
+		"previous value is not":       {Object: object, Previous: []byte{}},
+	} {
+		if _, err := ParsePatch(options); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("got error %v, expected %q", err, expected)
 		}
 	}
 }
@@ -67,7 +288,7 @@ func TestInvalidPatches(t *testing.T) {
 		"{\"a\":\"\xff\"}": "not UTF-8", `{"b":1}`: `"a" has a rank`,
 		`{"a":` + strings.Repeat("[", maxDepth) + strings.Repeat("]", maxDepth) + `}`: "levels deep",
 	} {
-		if _, err := ParsePatch([]byte(text), map[string]uint32{"a": 1}); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, err := ParsePatch(PatchOptions{Object: []byte(text), Ranks: map[string]uint32{"a": 1}}); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("patch %.40q: got error %v, expected %q", text, err, expected)
 		}
 	}
@@ -77,6 +298,8 @@ func TestValuesThatAreNotDocuments(t *testing.T) {
 	for _, value := range []string{
 		``, `open`, `[1]`, `"{}"`, `{"a":1}x`, "{\"a\":\"\xff\"}", `{"_dagkv":1}`, `{"_dagkv":{}}`, `{"_dagkv":{"origin":-1}}`,
 		`{"_dagkv":{"origin":0,"times":[]}}`, `{"_dagkv":{"origin":0,"ranks":{"a":4294967296}}}`, `{"_dagkv":{"origin":0,"times":{"_dagkv":1}}}`,
+		`{"_dagkv":{"base":[0]}}`, `{"_dagkv":{"base":[0,0],"dots":{"a":[0,1]}}}`, `{"_dagkv":{"base":[0,0],"writers":[["AAAAAAAA",1]]}}`,
+		`{"_dagkv":{"base":[0,0],"others":[{"path":"a","dot":[-1,0],"text":"1,\"b\":2"}]}}`, `{"_dagkv":{"base":[0,0],"totals":{"a":[[-1,1],[-1,2,"x"]]}}}`,
 	} {
 		var d Document
 		if err := d.Parse([]byte(value), 0); !errors.Is(err, ErrNotDocument) {
@@ -89,25 +312,18 @@ func TestValuesThatAreNotDocuments(t *testing.T) {
 	}
 }
 
-func TestLowerRankChangesNothing(t *testing.T) {
-	const value = `{"a":1,"_dagkv":{"origin":0,"times":{"b":1},"ranks":{"b":5}}}`
-	if stored, err := patchValue(value, `{"a":2,"b":2}`, map[string]uint32{"b": 4}); !errors.Is(err, ErrLowerRank) || stored != value {
-		t.Errorf("got %s, %v, expected ErrLowerRank and no change", stored, err)
-	}
-}
-
 func TestValuesOfOneTimeHaveDifferentOrigins(t *testing.T) {
 	const first, second = `{"a":1}`, `{"b":2}`
-	patchedFirst, firstError := patchValue(first, `{"c":3}`, nil)
-	patchedSecond, secondError := patchValue(second, `{"d":4}`, nil)
-	requireNoError(t, errors.Join(firstError, secondError))
-	var recreated Document
-	recreated.Reset(7)
+	patchedFirst, patchedSecond := patchValues(t, Dot{1, 100}, makePatch(`{"c":3}`), first), patchValues(t, Dot{2, 100}, makePatch(`{"d":4}`), second)
+	var empty Document
+	empty.Reset(7)
+	recreated, err := applyOptions(&empty, PatchOptions{}, Dot{3, 100}, false)
+	requireNoError(t, err)
 	for _, test := range []struct {
 		winner, loser string
 		isMerged      bool
 	}{
-		{first, second, false}, {patchedFirst, second, false}, {patchedFirst, patchedSecond, false}, {string(recreated.EncodeStored()), first, false},
+		{first, second, false}, {patchedFirst, second, false}, {patchedFirst, patchedSecond, false}, {recreated, first, false},
 		{first, first, true}, {patchedFirst, first, true},
 		{patchedFirst, `{"e":5,"_dagkv":{"origin":7}}`, true}, {`{"e":5,"_dagkv":{"origin":7}}`, patchedFirst, true},
 	} {
@@ -146,12 +362,14 @@ func decodeMembers(text []byte) (members map[string]json.RawMessage) {
 	return members
 }
 
-// FuzzPatch compares the parser and the patch with encoding/json, and checks that the stored form is a fixed point.
+// FuzzPatch compares the parser with encoding/json, and checks that any accepted stamps survive a patch and a merge with themselves.
 func FuzzPatch(f *testing.F) {
 	f.Add([]byte(`{"a":1, "b":{"c":["}\\\"",2]},"_dagkv":{"origin":1,"times":{"a":2,"z":3},"ranks":{"b":4}}}`), []byte(`{"a":null,"\u007a":[ ]}`))
 	f.Add([]byte(`{"":"\\","\ud800":1e9,"":true}`), []byte(`{"\ufffd":"é"}`))
+	f.Add([]byte(`{"a":8,"b":{"c":1},"_dagkv":{"base":[7,1],"writers":[["AAAAAAAB",100]],"last":-1,"dots":{"b":[0,9,1],"b/d":[0,100]},`+
+		`"totals":{"a":[[-1,0],[0,100,-2]]},"others":[{"path":"a","dot":[-1,0],"text":"10"},{"path":"b/c/e","dot":[0,5],"overridden":true}]}}`), []byte(`{"b":{"c":{"f":1}}}`))
 	f.Fuzz(func(t *testing.T, value, text []byte) {
-		var d, reparsed Document
+		var d Document
 		expected := decodeMembers(value)
 		if err := d.Parse(value, 1); err != nil {
 			if expected != nil && expected[StampsName] == nil && utf8.Valid(value) && len(value) < 2*maxDepth {
@@ -159,23 +377,15 @@ func FuzzPatch(f *testing.F) {
 			}
 			return
 		}
-		if expected == nil {
-			t.Fatalf("Parse accepted %q", value)
-		}
-		delete(expected, StampsName)
-		if patch, err := ParsePatch(text, nil); err == nil && d.Apply(patch, 5) == nil {
-			for name, changed := range decodeMembers(text) {
-				if expected[name] = changed; string(changed) == "null" {
-					delete(expected, name)
-				}
-			}
-		}
-		if actual := decodeMembers(d.EncodeObject()); !reflect.DeepEqual(actual, expected) {
+		if actual := decodeMembers(d.EncodeObject()); actual == nil || expected != nil && !d.HasStamps() && !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("got %s, expected %s", actual, expected)
 		}
-		requireNoError(t, reparsed.Parse(d.EncodeStored(), 2))
-		if isMerged, err := reparsed.Merge(d.EncodeStored(), 3); !isMerged || !bytes.Equal(reparsed.EncodeObject(), d.EncodeObject()) {
-			t.Fatalf("%s merged with itself is %s, %v", d.EncodeStored(), reparsed.EncodeObject(), err)
+		stored, err := applyOptions(&d, PatchOptions{Object: text}, d.NextDot(Dot{}, 5), true)
+		if err != nil {
+			return
+		}
+		if reparsed := mergeValues(t, stored, stored); !bytes.Equal(reparsed.EncodeObject(), d.EncodeObject()) {
+			t.Fatalf("%s merged with itself is %s", stored, reparsed.EncodeObject())
 		}
 	})
 }

@@ -141,27 +141,31 @@ func withLease(pool *budget.Pool, size int64, handler handlerFunc) handlerFunc {
 	}
 }
 
-func (s *Server) getWithSlot(ctx context.Context, key string) (dagkv.Record, error) {
+func (s *Server) getWithSlot(ctx context.Context, key string, isRaw bool) (dagkv.Record, error) {
 	if err := s.readSlots.Acquire(ctx, 1); err != nil {
 		return dagkv.Record{}, err
 	}
 	defer s.readSlots.Release(1)
+	if isRaw {
+		return s.node.GetRaw(ctx, key)
+	}
 	return s.node.Get(ctx, key)
 }
 
 // reserveValue returns a lease for *record, of the size that measure gives for the length of its value. When the budget is
 // exhausted, it drops the value, waits, and replaces *record by the key's current winner, so that a waiting request holds no value.
-func (s *Server) reserveValue(x *exchange, record *dagkv.Record, measure func(valueBytes int) int64) (*budget.Lease, error) {
+func (s *Server) reserveValue(x *exchange, record *dagkv.Record, isRaw bool, measure func(valueBytes int) int64) (*budget.Lease, error) {
 	if lease := s.responseBudget.TryAcquire(measure(len(record.Value)), &x.client); lease != nil {
 		return lease, nil
 	}
+	reservedBytes := measure(max(len(record.Value), dagkv.MaxValueBytes)) // A merged document may exceed the limit of a value.
 	record.Value = nil
-	lease, err := x.reserve(s.responseBudget, measure(dagkv.MaxValueBytes))
+	lease, err := x.reserve(s.responseBudget, reservedBytes)
 	if err != nil {
 		*record = dagkv.Record{}
 		return nil, err
 	}
-	*record, err = s.getWithSlot(x.request.Context(), record.Key)
+	*record, err = s.getWithSlot(x.request.Context(), record.Key, isRaw)
 	lease.Resize(measure(len(record.Value)))
 	return lease, err
 }

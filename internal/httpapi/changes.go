@@ -35,15 +35,16 @@ func (s *Server) streamChanges(x *exchange, since string) error {
 	limit, limitError := x.parseInteger("limit", 0, 0, math.MaxInt)
 	follows, followError := x.parseBoolean("follow")
 	acceptsGaps, gapsError := x.parseBoolean("gaps")
+	isRaw, rawError := x.parseBoolean("raw")
 	timeout, err := x.parseTimeout(defaultAfterTimeout)
-	if err = cmp.Or(limitError, followError, gapsError, err, x.admitWait(), x.admitRetained(cursorMemoryFactor*int64(len(since)))); err != nil {
+	if err = cmp.Or(limitError, followError, gapsError, rawError, err, x.admitWait(), x.admitRetained(cursorMemoryFactor*int64(len(since)))); err != nil {
 		return err
 	}
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
 	changes, err := s.node.Changes(ctx, dagkv.ChangeOptions{
 		Since: since, Prefix: x.query.Get("prefix"), Limit: limit, Follow: follows && x.request.Method != http.MethodHead,
-		Gaps: acceptsGaps, WaitTimeout: max(timeout, time.Nanosecond),
+		Gaps: acceptsGaps, Raw: isRaw, WaitTimeout: max(timeout, time.Nanosecond),
 	})
 	if err != nil {
 		return err

@@ -1,10 +1,9 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -14,29 +13,17 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-// deriveDocumentTag returns the unquoted ETag of a document. A losing version changes the document, so the tag covers all versions.
-// The tag of a single version is that version, so the ETag of a write is valid for the next If-Match.
-func deriveDocumentTag(versions []dagkv.Version) dagkv.Version {
-	joined := dagkv.JoinVersions(versions)
-	if len(versions) <= 1 {
-		return dagkv.Version(joined)
-	}
-	digest := sha256.Sum256([]byte(joined))
-	return dagkv.Version(fmt.Sprintf("%s-%x", versions[0], digest[:8]))
-}
-
 func (s *Server) handleGetDocument(x *exchange) error {
-	key, err := x.parseKey()
-	if err != nil {
+	key, keyError := x.parseKey()
+	listsVersions, versionsError := x.parseBoolean("versions")
+	listsConflicts, err := x.parseBoolean("conflicts")
+	if err = cmp.Or(keyError, versionsError, err); err != nil {
 		return err
 	}
-	listsVersions, err := x.parseBoolean("versions")
-	if err != nil {
-		return err
-	}
-	document, lease, err := s.getDocumentWithLease(x, key)
+	document, lease, err := s.getDocumentWithLease(x, key, listsConflicts)
 	defer lease.Release()
-	tag := deriveDocumentTag(document.Versions)
+	// A losing version changes the document, so the tag covers all versions.
+	tag := dagkv.CombineVersions(document.Versions)
 	if tag != "" {
 		x.Header().Set("ETag", `"`+string(tag)+`"`)
 		x.Header().Set(protocol.ConflictsHeader, strconv.Itoa(document.ConflictCount))
@@ -50,21 +37,31 @@ func (s *Server) handleGetDocument(x *exchange) error {
 	return x.writeIfConditionsHold(key, tag, contentTypeJSON, document.Value)
 }
 
-// getDocumentWithLease holds no value while it waits for the response budget. The lease is nil for a small document.
-func (s *Server) getDocumentWithLease(x *exchange, key string) (dagkv.Document, *budget.Lease, error) {
-	document, err := s.getDocumentWithSlot(x.request.Context(), key)
-	if len(document.Value) <= unbudgetedBodyBytes {
+// getDocumentWithLease returns the body of the response as Value. It holds no value while it waits for the response budget.
+// The lease is nil for a small document.
+func (s *Server) getDocumentWithLease(x *exchange, key string, listsConflicts bool) (dagkv.Document, *budget.Lease, error) {
+	readBody := func() (dagkv.Document, error) {
+		document, err := s.getDocumentWithSlot(x.request.Context(), key)
+		if listsConflicts && err == nil {
+			document.Value = protocol.EncodeDocumentWithConflicts(document)
+		}
+		document.Conflicts = nil
+		return document, err
+	}
+	document, err := readBody()
+	bodyBytes := int64(len(document.Value))
+	if bodyBytes <= unbudgetedBodyBytes {
 		return document, nil, err
 	}
 	x.writeTimeout = bodyIdleTimeout
-	if lease := s.responseBudget.TryAcquire(int64(len(document.Value)), &x.client); lease != nil {
+	if lease := s.responseBudget.TryAcquire(bodyBytes, &x.client); lease != nil {
 		return document, lease, nil
 	}
-	lease, err := x.reserve(s.responseBudget, dagkv.MaxDocumentBytes)
+	lease, err := x.reserve(s.responseBudget, max(bodyBytes, dagkv.MaxDocumentBytes))
 	if err != nil {
 		return dagkv.Document{}, nil, err
 	}
-	document, err = s.getDocumentWithSlot(x.request.Context(), key)
+	document, err = readBody()
 	lease.Resize(int64(len(document.Value)))
 	return document, lease, err
 }
@@ -96,13 +93,16 @@ func (s *Server) handlePatchDocument(x *exchange) error {
 	if operation.Ranks, err = protocol.ParseRanks(x.query["rank"]); err != nil {
 		return err
 	}
-	if tags != nil {
+	if operation.Add, err = protocol.ParseAdditions(x.query["add"]); err != nil {
+		return err
+	}
+	if operation.Replace = x.query["replace"]; tags != nil {
 		// This read only selects one of the tags. The node checks its versions again under the commit lock.
 		current, err := s.getDocumentWithSlot(x.request.Context(), operation.Key)
 		if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 			return err
 		}
-		if tag := deriveDocumentTag(current.Versions); !containsVersion(tags, tag) {
+		if tag := dagkv.CombineVersions(current.Versions); !containsVersion(tags, tag) {
 			return newVersionMismatchError(operation.Key, tag)
 		}
 		operation.IfVersions = current.Versions
@@ -110,7 +110,9 @@ func (s *Server) handlePatchDocument(x *exchange) error {
 	return s.serveWrite(x, dagkv.MaxValueBytes, x.estimateBodyBytes(dagkv.MaxValueBytes), func(body io.Reader) ([]dagkv.Operation, error) {
 		patch, err := io.ReadAll(protocol.DecodeText(body))
 		operation := operation
-		operation.Patch = patch
+		if len(patch) > 0 || len(operation.Add) == 0 {
+			operation.Patch = patch
+		}
 		return []dagkv.Operation{operation}, err
 	})
 }

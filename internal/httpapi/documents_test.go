@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ func TestPatchAndReadDocuments(t *testing.T) {
 	expectEqual(t, api.expectStatus(200, "GET /v1/documents?start_after=o/1&limit=1", "").listKeys(), "o/2")
 	api.expectStatus(400, "GET /v1/documents/o/5", "").expectSubstrings("not a JSON object")
 
-	// An export keeps the stamps, so the rank survives its import.
+	// An export has the ranks, and its import keeps them.
 	api.expectStatus(200, "POST /v1/import", strings.Replace(api.expectStatus(200, "GET /v1/kv?prefix=o/3", "").body, "o/3", "copy", 1))
 	api.expectStatus(412, "PATCH /v1/documents/copy", `{"a":0}`)
 }
@@ -40,16 +41,19 @@ func TestInvalidPatchRequests(t *testing.T) {
 	for _, body := range []string{``, `[]`, `{"a":1,"a":2}`, `{"_dagkv":1}`} {
 		api.expectStatus(400, "PATCH /v1/documents/a", body)
 	}
-	for _, query := range []string{"rank=a", "rank=5", "rank=a:-1", "rank=a:4294967296", "rank=b:1", "rank=a:1&rank=a:2", "ranks=a:1"} {
+	for _, query := range []string{
+		"rank=a", "rank=5", "rank=a:-1", "rank=a:4294967296", "rank=b:1", "rank=a:1&rank=a:2", "ranks=a:1",
+		"add=b:1", "add=/b", "add=/b:1.5", "add=/a:1", "add=/b:1&add=/b:1", "add=/b/c:1", "replace=/b",
+	} {
 		api.expectStatus(400, "PATCH /v1/documents/a?"+query, `{"a":1}`)
 	}
 	for _, fields := range []string{
 		`"patch":"{}"`, `"patch":null`, `"patch":{},"value":""`, `"patch":{},"delete":true`, `"value":"","ranks":{"a":1}`,
-		`"patch":{"a":1},"ranks":{"a":1.5}`, `"patch":{"a":1},"ranks":[1]`,
+		`"patch":{"a":1},"ranks":{"a":1.5}`, `"patch":{"a":1},"ranks":[1]`, `"add":{}`, `"add":{"/a":"1"}`, `"add":{"/a":1},"value":""`,
+		`"value":"{}","replace":[""]`, `"value":"text","previous":{}`, `"patch":{},"previous":1`, `"delete":true,"previous":{}`,
 	} {
 		api.expectStatus(400, "POST /v1/batch", `{"operations":[{"key":"a",`+fields+`}]}`)
 	}
-	api.expectStatus(400, "POST /v1/import", `{"key":"a","patch":{}}`).expectSubstrings("use a batch")
 	api.expectStatus(413, "PATCH /v1/documents/a", `{"a":"`+strings.Repeat("x", dagkv.MaxValueBytes)+`"}`)
 	expectEqual(t, api.expectStatus(200, "GET /v1/kv", "").body, "")
 }
@@ -66,6 +70,38 @@ func TestLosingPatchChangesTheDocumentTag(t *testing.T) {
 	expectEqual(t, merged.header.Get("Dagkv-Conflicts"), "0")
 	api.expectStatus(412, "PATCH /v1/documents/a", `{"priority":2}`, "If-Match", tag)
 	api.expectStatus(200, "PATCH /v1/documents/a", `{"priority":2}`, "If-Match", merged.header.Get("ETag"))
+}
+
+func TestConflictsCountersAndRawReads(t *testing.T) {
+	api, ctx := startAPI(t, httpapitest.Config{}), httpapitest.NewContext(t)
+	api.expectStatus(200, "PUT /v1/kv/a", `{"stock":10,"slot":{"day":1,"hour":9},"note":"x","used":0}`)
+	tablet := api.StartTablet(t, "tablet").Restart(t)
+	offline, err := tablet.Client.Apply(ctx, []dagkv.Operation{{Key: "a", Patch: []byte(`{"note":null}`), Add: map[string]int64{"/stock": -2, "/used": 2}}})
+	requireNoError(t, err)
+	api.expectStatus(200, "PATCH /v1/documents/a?add=/stock:-3&replace=/slot&rank=note:1", `{"slot":{"day":2},"note":"y","used":7}`)
+	api.expectStatus(200, "PATCH /v1/documents/a?add=/visits:+1", "")
+	tablet.Restart(t, api.Node.Address())
+	const merged = `{"stock":5,"slot":{"day":2},"note":"y","used":7,"visits":1}`
+	read := api.expectStatus(200, "GET /v1/documents/a?conflicts=true&after="+string(offline.Position), "")
+	read.expectSubstrings(`{"value":`+merged+`,"conflicts":[{"path":"/note","time":"`, `"removed":true},{"path":"/used"`, `"total":2}],"writer_count":2}`)
+	expectEqual(t, read.header.Get("Dagkv-Conflicts"), "2")
+	plain := api.expectStatus(200, "GET /v1/kv/a", "")
+	expectEqual(t, plain.body+plain.header.Get("ETag")+plain.header.Get("Dagkv-Conflicts"), merged+read.header.Get("ETag")+"2")
+	raw := api.expectStatus(200, "GET /v1/kv/a?raw=true", "")
+	raw.expectSubstrings(`"_dagkv":{"base":`)
+	api.expectStatus(200, "GET /v1/kv?raw=true", "").expectSubstrings("_dagkv")
+	api.expectStatus(200, "GET /v1/changes?raw=true", "").expectSubstrings("_dagkv")
+	feed := api.expectStatus(200, "GET /v1/changes", "")
+	feed.expectSubstrings(`{"merged":true,"operations":[{"key":"a","value":` + strconv.Quote(merged) + `,"version":` + raw.header.Get("ETag"))
+	expectEqual(t, strings.Contains(feed.body, "_dagkv"), false)
+
+	api.expectStatus(412, "PUT /v1/kv/a", raw.body, "If-Match", raw.header.Get("ETag"))
+	api.expectStatus(200, "PATCH /v1/documents/a", `{"note":"z"}`, "If-Match", plain.header.Get("ETag"))
+	api.expectStatus(200, "GET /v1/conflicts", "").expectSubstrings(`"conflicts":1`)
+	api.expectStatus(200, "GET /v1/status/conflicts", "").expectSubstrings(`"key":"a"`)
+	api.expectStatus(412, "POST /v1/import", `{"key":"a","value":"{}"}`).expectSubstrings("--previous", `"line":1`)
+	api.expectStatus(200, "POST /v1/import?overwrite=true", `{"key":"a","value":"{}"}`)
+	expectEqual(t, api.expectStatus(200, "GET /v1/conflicts", "").body, "")
 }
 
 func TestMisspelledRanksAreRefused(t *testing.T) {

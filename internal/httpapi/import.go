@@ -27,6 +27,10 @@ func (s *Server) handleImport(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	overwrites, err := x.parseBoolean("overwrite")
+	if err != nil {
+		return err
+	}
 	if x.query.Has("wait") {
 		return protocol.Errorf(dagkv.ErrInvalid, "an import does not support wait; follow it with a write that has wait=relay")
 	}
@@ -49,7 +53,7 @@ func (s *Server) handleImport(x *exchange) error {
 		return err
 	}
 
-	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done()}
+	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done(), overwrites: overwrites}
 	go parser.run()
 	// The parser may be blocked on the body, which must not be read after the handler returns.
 	x.afterError = parser.wait
@@ -87,6 +91,8 @@ type importParser struct {
 	body     io.Reader
 	canceled <-chan struct{}
 	groups   chan []numberedOperation
+	// overwrites sets Overwrite in each operation.
+	overwrites bool
 
 	// The parsing goroutine owns these until it closes groups.
 	pending    []numberedOperation
@@ -174,6 +180,7 @@ func (p *importParser) parseLines() error {
 		if protocol.IsConditional(operation) {
 			return protocol.Errorf(dagkv.ErrInvalid, "an import does not support conditions; use a batch")
 		}
+		operation.Overwrite = operation.Overwrite || p.overwrites
 		p.pending = append(p.pending, numberedOperation{operation, p.parsedLine})
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {

@@ -28,7 +28,7 @@ func TestImportBatchSize(t *testing.T) {
 	api := startAPI(t, httpapitest.Config{})
 	for query, expectedBlocks := range map[string]uint64{"": 3, "batch_size=1": 2500, "batch_size=10000": 1} {
 		mergedBlocks := api.Node.Status().MergedBlocks
-		expectEqual(t, api.expectStatus(200, "POST /v1/import?"+query, buildLines(2500)).body, `{"imported":2500}`+"\n")
+		expectEqual(t, api.expectStatus(200, "POST /v1/import?overwrite=true&"+query, buildLines(2500)).body, `{"imported":2500}`+"\n")
 		expectEqual(t, api.Node.Status().MergedBlocks-mergedBlocks, expectedBlocks)
 	}
 	api.expectStatus(200, "POST /v1/import", "").expectSubstrings(`"imported":0`)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -66,15 +67,16 @@ func (s *Server) waitWithTimeout(x *exchange, timeout time.Duration, wait func(c
 }
 
 func (s *Server) handleGet(x *exchange) error {
-	key, err := x.parseKey()
-	if err != nil {
+	key, keyError := x.parseKey()
+	isRaw, err := x.parseBoolean("raw")
+	if err = cmp.Or(keyError, err); err != nil {
 		return err
 	}
-	record, err := s.getWithSlot(x.request.Context(), key)
+	record, err := s.getWithSlot(x.request.Context(), key, isRaw)
 	if len(record.Value) > unbudgetedBodyBytes {
 		var lease *budget.Lease
 		x.writeTimeout = bodyIdleTimeout
-		lease, err = s.reserveValue(x, &record, func(valueBytes int) int64 { return int64(valueBytes) })
+		lease, err = s.reserveValue(x, &record, isRaw, func(valueBytes int) int64 { return int64(valueBytes) })
 		defer lease.Release()
 	}
 	if record.Version != "" {
@@ -162,7 +164,8 @@ func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.
 
 func (x *exchange) parseScanOptions() (dagkv.ScanOptions, error) {
 	limit, err := x.parseInteger("limit", 0, 0, math.MaxInt)
-	return dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit}, err
+	isRaw, rawError := x.parseBoolean("raw")
+	return dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit, Raw: isRaw}, cmp.Or(err, rawError)
 }
 
 func streamRecords(x *exchange, records iter.Seq2[dagkv.Record, error]) error {

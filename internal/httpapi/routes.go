@@ -42,6 +42,8 @@ const apiPrefix = "/v1/"
 
 var commonParameters = []string{"after", "timeout", protocol.ViewTokenParameter}
 
+var repeatableParameters = []string{"after", "rank", "add", "replace"}
+
 type methods map[string]handlerFunc
 
 func (s *Server) buildRoutes(faultInjection bool) []route {
@@ -51,10 +53,10 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 	}
 	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "limit"}
 	routes := []route{
-		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, writeParameters},
-		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, scanParameters},
+		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, append([]string{"raw"}, writeParameters...)},
+		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, append([]string{"raw"}, scanParameters...)},
 		{"/v1/documents/{key}", accessFull, methods{get: s.handleGetDocument, http.MethodPatch: s.handlePatchDocument},
-			append([]string{"wait", "rank", "versions"}, ticketParameters...)},
+			append([]string{"wait", "rank", "add", "replace", "versions", "conflicts"}, ticketParameters...)},
 		{"/v1/documents", accessFull, methods{get: s.withStreamLease(s.handleScanDocuments)}, scanParameters},
 		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", accessFull, methods{get: s.withStreamLease(s.handleConflicts)}, scanParameters},
@@ -63,11 +65,11 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/acknowledge-loss", accessFull, methods{post: s.handleAcknowledgeLoss}, nil},
 		{"/v1/force-ready", accessFull, methods{post: s.handleForceReady}, nil},
 		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},
-		{"/v1/import", accessFull, methods{post: s.handleImport}, append([]string{"batch_size"}, writeParameters...)},
+		{"/v1/import", accessFull, methods{post: s.handleImport}, append([]string{"batch_size", "overwrite"}, writeParameters...)},
 		{"/v1/ticket", accessFull, methods{get: s.handleGetTicket}, nil},
-		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts"}},
+		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts", "raw"}},
 		{"/v1/changes", accessFull, methods{get: s.handleChanges, post: s.handleLongCursor},
-			[]string{"since", "prefix", "limit", "follow", "gaps"}},
+			[]string{"since", "prefix", "limit", "follow", "gaps", "raw"}},
 		{"/v1/history/{key}", accessFull, methods{get: s.withStreamLease(s.handleKeyHistory)}, []string{"start_after", "limit"}},
 		{"/v1/revert", accessFull, methods{post: s.handleRevert}, []string{"author", "since", "prefix", "dry_run"}},
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
@@ -190,7 +192,7 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 // checkParameters refuses what ignoring would turn into another request: a misspelled filter or condition, or the rest of a key after an unescaped "?".
 func (r *route) checkParameters(query url.Values) error {
 	for name, values := range query {
-		if name != "after" && name != "rank" && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
+		if !slices.Contains(repeatableParameters, name) && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
 			return protocol.Errorf(dagkv.ErrInvalid, "query parameter %.40q is repeated with different values", name)
 		}
 		if !slices.Contains(r.parameters, name) && !slices.Contains(commonParameters, name) {

@@ -136,11 +136,9 @@ func (s *Server) getConflictSummary(ctx context.Context) ([]byte, error) {
 			}
 			entry.Time, entry.Authors = cmp.Or(entry.Time, version.Time), append(entry.Authors, version.Author)
 		}
+		// One version of a document can have conflicts.
 		entry.VersionCount = max(record.ConflictCount+1, len(entry.Authors))
-		// Otherwise it was resolved since the scan started.
-		if len(entry.Authors) > 1 {
-			summary.Conflicts = append(summary.Conflicts, entry)
-		}
+		summary.Conflicts = append(summary.Conflicts, entry)
 	}
 	body, err := protocol.Marshal(summary)
 	if err == nil {

@@ -22,7 +22,8 @@ const (
 
 func (s *Server) handleWatch(x *exchange) error {
 	reportsConflicts, err := x.parseBoolean("conflicts")
-	if err = cmp.Or(err, x.admitWait()); err != nil {
+	isRaw, rawError := x.parseBoolean("raw")
+	if err = cmp.Or(err, rawError, x.admitWait()); err != nil {
 		return err
 	}
 	ctx, cancel := s.newWaitContext(x.request.Context())
@@ -31,7 +32,7 @@ func (s *Server) handleWatch(x *exchange) error {
 	cursor := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
 	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
 	events, err := s.node.Watch(ctx, dagkv.WatchOptions{
-		Prefix: x.query.Get("prefix"), Cursor: cursor, Conflicts: reportsConflicts,
+		Prefix: x.query.Get("prefix"), Cursor: cursor, Conflicts: reportsConflicts, Raw: isRaw,
 		OnStart:    func(start string) { x.Header().Set(protocol.CursorHeader, start) },
 		OnProgress: func(progress string) { stream.flush(makeCursorEvent(progress)) },
 	})
@@ -50,7 +51,7 @@ func (s *Server) handleWatch(x *exchange) error {
 	flusher.Go(func() { stream.flushUntilDone(ctx) })
 	for event, eventError := range events {
 		if err = eventError; err == nil {
-			err = s.sendEvent(stream, &event)
+			err = s.sendEvent(stream, &event, isRaw)
 		}
 		if err != nil {
 			break
@@ -78,13 +79,13 @@ func makeStartEvent(x *exchange) string {
 func makeCursorEvent(cursor string) string { return "id: " + cursor + "\n\n" }
 
 // sendEvent holds a lease for a large value until it is written.
-func (s *Server) sendEvent(stream *eventStream, event *dagkv.Event) error {
+func (s *Server) sendEvent(stream *eventStream, event *dagkv.Event, isRaw bool) error {
 	if len(event.Value) <= unbudgetedEventBytes {
 		stream.appendEvent(*event)
 		return nil
 	}
 	version := event.Version
-	lease, err := s.reserveValue(stream.exchange, &event.Record, measureEvent)
+	lease, err := s.reserveValue(stream.exchange, &event.Record, isRaw, measureEvent)
 	defer lease.Release()
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return err

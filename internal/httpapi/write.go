@@ -101,7 +101,7 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 		return operation, err
 	}
 	// This read only selects one of the tags. The node checks it again under its commit lock.
-	current, err := s.getWithSlot(x.request.Context(), operation.Key)
+	current, err := s.getWithSlot(x.request.Context(), operation.Key, false)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
 	}

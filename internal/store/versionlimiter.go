@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -75,14 +76,14 @@ func (l *versionLimiter) releaseKeys(keys []string) {
 	}
 }
 
-// recordVersions omits conditional operations, whose values may contain those of writes that began later.
+// recordVersions omits patches and operations that name versions, whose values may contain those of writes that began later.
 func (l *versionLimiter) recordVersions(write *Write) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	startMillis := uint64(write.Now.UnixMilli())
 	for i := range write.Operations {
 		operation := &write.Operations[i]
-		if operation.Condition != nil || operation.Version.Time <= startMillis {
+		if operation.Condition != nil && operation.ReplacedTime != math.MaxInt64 || operation.Version.Time <= startMillis {
 			continue
 		}
 		if reserved, found := l.keys[string(operation.Key)]; found {

@@ -15,7 +15,7 @@ import (
 // maxBatchVersions bounds the memory of the if_versions of one batch.
 const maxBatchVersions = 10 * dagkv.MaxBatchOperations
 
-// maxBatchRanks bounds the memory of the ranks of one batch.
+// maxBatchRanks bounds the memory of the ranks, additions and replacements of one batch.
 const maxBatchRanks = 10 * dagkv.MaxBatchOperations
 
 var dryRunPattern = regexp.MustCompile(`^(?i)dry[-_]?run$`)
@@ -76,6 +76,8 @@ func CheckBatchMember(field string) error {
 		return fmt.Errorf("field %.80q is a condition, which belongs in an operation", field)
 	case strings.EqualFold(field, "rank") || strings.EqualFold(field, "ranks"):
 		return fmt.Errorf(`field %q belongs in an operation, as "ranks"`, field)
+	case field == "add" || field == "replace" || field == "previous":
+		return fmt.Errorf("field %q belongs in an operation", field)
 	case field == "wait" || field == "after":
 		return fmt.Errorf("%q is a query parameter, not a field", field)
 	case dryRunPattern.MatchString(field):
@@ -133,15 +135,15 @@ func (b *batchDecoder) decodeOperations() error {
 			return Errorf(err, "operations[%d]: %s", len(b.operations), err)
 		}
 		b.operations = append(b.operations, operation)
-		payloadBytes += len(operation.Key) + len(operation.Value) + len(operation.Patch)
+		payloadBytes += len(operation.Key) + len(operation.Value) + len(operation.Patch) + len(operation.Previous)
 		if len(b.operations) > dagkv.MaxBatchOperations {
 			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d operations", dagkv.MaxBatchOperations)
 		}
 		if versionCount += len(operation.IfVersions); versionCount > maxBatchVersions {
 			return Errorf(dagkv.ErrTooLarge, "the if_versions of the batch exceed %d versions", maxBatchVersions)
 		}
-		if rankCount += len(operation.Ranks); rankCount > maxBatchRanks {
-			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d ranks", maxBatchRanks)
+		if rankCount += len(operation.Ranks) + len(operation.Add) + len(operation.Replace); rankCount > maxBatchRanks {
+			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d ranks, additions and replacements", maxBatchRanks)
 		}
 		if payloadBytes > dagkv.MaxBatchBytes {
 			return Errorf(dagkv.ErrTooLarge, "the keys and values of the batch exceed %d bytes", dagkv.MaxBatchBytes)

@@ -17,6 +17,8 @@ func StreamChange(buffer []byte, change dagkv.Change, flush FlushFunc) []byte {
 		return append(appendString(append(buffer, `{"cursor":`...), change.Cursor), '}')
 	}
 	switch {
+	case change.Merged:
+		buffer = append(buffer, `{"merged":true`...)
 	case change.Reset:
 		buffer = append(buffer, `{"gap":true,"reset":true`...)
 	case change.Gap:
@@ -44,7 +46,7 @@ func StreamChange(buffer []byte, change dagkv.Change, flush FlushFunc) []byte {
 			flushedBytes = len(buffer)
 		}
 		buffer = appendString(append(append(buffer, separator...), `{"key":`...), purge.Key)
-		buffer = appendVersions(append(appendString(append(buffer, `,"version":`...), purge.Version), `,"supersedes":`...), purge.Supersedes)
+		buffer = appendStrings(append(appendString(append(buffer, `,"version":`...), purge.Version), `,"supersedes":`...), purge.Supersedes)
 		if purge.Winner != nil {
 			buffer = streamOperation(append(buffer, `,"winner":`...), purge.Winner, flush)
 		}
@@ -56,7 +58,7 @@ func StreamChange(buffer []byte, change dagkv.Change, flush FlushFunc) []byte {
 func streamOperation(buffer []byte, operation *dagkv.ChangeOperation, flush FlushFunc) []byte {
 	record := dagkv.Record{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted, Version: operation.Version}
 	buffer = StreamRecord(buffer, record, flush)
-	return append(appendVersions(append(buffer[:len(buffer)-1], `,"supersedes":`...), operation.Supersedes), '}')
+	return append(appendStrings(append(buffer[:len(buffer)-1], `,"supersedes":`...), operation.Supersedes), '}')
 }
 
 // jsonValue is the value of a record or a version.
@@ -73,6 +75,7 @@ func (v jsonValue) getBytes() []byte {
 }
 
 type jsonChange struct {
+	Merged     bool                  `json:"merged"`
 	Gap        bool                  `json:"gap"`
 	Reset      bool                  `json:"reset"`
 	Block      dagkv.BlockID         `json:"block"`
@@ -104,7 +107,7 @@ func (o *jsonChangeOperation) convert() *dagkv.ChangeOperation {
 }
 
 func (c jsonChange) convert() dagkv.Change {
-	change := dagkv.Change{Gap: c.Gap, Reset: c.Reset, Block: c.Block, Author: c.Author, Time: c.Time, Cursor: c.Cursor}
+	change := dagkv.Change{Merged: c.Merged, Gap: c.Gap, Reset: c.Reset, Block: c.Block, Author: c.Author, Time: c.Time, Cursor: c.Cursor}
 	for _, o := range c.Operations {
 		change.Operations = append(change.Operations, *o.convert())
 	}

@@ -62,7 +62,7 @@ func (d *LineDecoder) DecodeRecord(line []byte) (dagkv.Record, error) {
 		}
 		return dagkv.Record{}, failure
 	}
-	decoded.record.Key, decoded.record.Value = decoded.operation.Key, decoded.operation.Value
+	decoded.record.Key, decoded.record.Value, decoded.record.Ranks = decoded.operation.Key, decoded.operation.Value, decoded.operation.Ranks
 	return decoded.record, nil
 }
 
@@ -105,14 +105,14 @@ func (o *object) buildOperation() (dagkv.Operation, error) {
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has "deleted": true; write "delete": true without a value, or remove the field`, o.operation.Key)
 	case o.operation.Delete && len(o.operation.Value) > 0:
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and "delete": true`, o.operation.Key)
-	case o.operation.Patch != nil && o.hasValue:
-		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and a "patch"`, o.operation.Key)
+	case (o.operation.Patch != nil || len(o.operation.Add) > 0) && o.hasValue:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and a "patch" or "add"`, o.operation.Key)
 	case o.operation.Patch != nil && o.misspelledRanks != "":
 		return o.operation, Errorf(dagkv.ErrInvalid, `the patch of key %.80q has the unknown field %.80q; write "ranks"`, o.operation.Key, o.misspelledRanks)
 	case o.operation.Delete:
 		o.operation.Value = nil
-	case !o.hasValue && o.operation.Patch == nil:
-		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q needs "value", "value_base64", "patch" or "delete": true`, o.operation.Key)
+	case !o.hasValue && o.operation.Patch == nil && len(o.operation.Add) == 0:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q needs "value", "value_base64", "patch", "add" or "delete": true`, o.operation.Key)
 	}
 	return o.operation, dagkv.ValidateOperation(o.operation)
 }
@@ -170,6 +170,14 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		return o.setPatch(value)
 	case "ranks":
 		return o.setRanks(value)
+	case "add":
+		return o.setAdditions(value)
+	case "replace":
+		return o.setReplacements(value)
+	case "previous":
+		return o.setPrevious(value)
+	case "overwrite":
+		return decodeBoolean(value, &o.operation.Overwrite)
 	case "delete":
 		return decodeBoolean(value, &o.operation.Delete)
 	case "if_version":

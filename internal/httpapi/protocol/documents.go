@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"errors"
+	"io"
 	"maps"
 	"math"
 	"slices"
@@ -18,6 +19,9 @@ import (
 // VersionsHeader carries Document.Versions, separated by commas.
 const VersionsHeader = "Dagkv-Versions"
 
+// storedValueOptions admit what a put may have written: duplicate names in a nested object, or half a surrogate pair.
+var storedValueOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
 // StreamDocument appends the JSON form of document, without a newline, and calls flush within a large value.
 func StreamDocument(buffer []byte, document dagkv.Document, flush FlushFunc) []byte {
 	buffer = append(appendString(append(buffer, `{"key":`...), document.Key), `,"value":`...)
@@ -25,7 +29,7 @@ func StreamDocument(buffer []byte, document dagkv.Document, flush FlushFunc) []b
 	for ; len(value) > ValuePieceBytes; value = value[ValuePieceBytes:] {
 		buffer = flush(append(buffer, value[:ValuePieceBytes]...))
 	}
-	buffer = appendVersions(append(append(buffer, value...), `,"versions":`...), document.Versions)
+	buffer = appendStrings(append(append(buffer, value...), `,"versions":`...), document.Versions)
 	if document.ConflictCount > 0 {
 		buffer = strconv.AppendInt(append(buffer, `,"conflicts":`...), int64(document.ConflictCount), 10)
 	}
@@ -41,8 +45,7 @@ func DecodeDocument(line []byte) (dagkv.Document, error) {
 		ConflictCount int             `json:"conflicts"`
 		Failure       *Error          `json:"error"`
 	}
-	// A value that was written with a put may have duplicate names in a nested object, or half a surrogate pair.
-	switch err := json.Unmarshal(line, &decoded, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); {
+	switch err := json.Unmarshal(line, &decoded, storedValueOptions); {
 	case err != nil:
 		return dagkv.Document{}, Errorf(dagkv.ErrInvalid, "%s; expected one document per line", describeSyntaxError(err))
 	case decoded.Failure != nil:
@@ -70,17 +73,102 @@ func ParseRanks(texts []string) (map[string]uint32, error) {
 	return ranks, nil
 }
 
-func appendPatch(buffer []byte, operation dagkv.Operation) []byte {
-	buffer = append(append(buffer, `,"patch":`...), operation.Patch...)
-	if len(operation.Ranks) == 0 {
+// ParseAdditions parses texts of the form POINTER:N or POINTER=N. The pointer may contain either separator.
+func ParseAdditions(texts []string) (map[string]int64, error) {
+	amounts := make(map[string]int64, len(texts))
+	for _, text := range texts {
+		separator := strings.LastIndexAny(text, ":=")
+		// A plus sign in a query string arrives as a space.
+		amount, err := strconv.ParseInt(strings.TrimPrefix(text[separator+1:], " "), 10, 64)
+		if separator < 0 || err != nil {
+			return nil, Errorf(dagkv.ErrInvalid, "addition %.80q is not POINTER:N with an integer of 64 bits, such as /stock:-2", text)
+		}
+		if _, isRepeated := amounts[text[:separator]]; isRepeated {
+			return nil, Errorf(dagkv.ErrInvalid, "member %.80q has two additions", text[:separator])
+		}
+		amounts[text[:separator]] = amount
+	}
+	return amounts, nil
+}
+
+// IsPlain reports whether operation is a put or a delete without any option.
+func IsPlain(operation dagkv.Operation) bool {
+	return !IsConditional(operation) && operation.Patch == nil && operation.Previous == nil && len(operation.Ranks)+len(operation.Add) == 0
+}
+
+// appendDocumentFields appends the fields of operation besides its key, its value and its conditions.
+func appendDocumentFields(buffer []byte, operation dagkv.Operation) []byte {
+	buffer = appendObject(buffer, `,"patch":`, operation.Patch)
+	buffer = appendObject(buffer, `,"previous":`, operation.Previous)
+	buffer = appendNumbers(appendNumbers(buffer, `,"ranks":{`, operation.Ranks), `,"add":{`, operation.Add)
+	if len(operation.Replace) > 0 {
+		buffer = appendStrings(append(buffer, `,"replace":`...), operation.Replace)
+	}
+	if operation.Overwrite {
+		buffer = append(buffer, `,"overwrite":true`...)
+	}
+	return buffer
+}
+
+// appendObject appends a valid object on one line, or nothing for nil. JSON has line breaks only between tokens.
+func appendObject(buffer []byte, opening string, object []byte) []byte {
+	if object == nil {
 		return buffer
 	}
-	separator := `,"ranks":{`
-	for _, name := range slices.Sorted(maps.Keys(operation.Ranks)) {
-		buffer = append(appendString(append(buffer, separator...), name), ':')
-		buffer, separator = strconv.AppendUint(buffer, uint64(operation.Ranks[name]), 10), ","
+	if object[0] != '{' {
+		object, _ = io.ReadAll(DecodeText(bytes.NewReader(object))) // Its byte order mark and its encoding are valid.
+	}
+	buffer = append(append(buffer, opening...), object...)
+	for i := len(buffer) - len(object); i < len(buffer); i++ {
+		if buffer[i] == '\n' || buffer[i] == '\r' {
+			buffer[i] = ' '
+		}
+	}
+	return buffer
+}
+
+// appendNumbers appends nothing for an empty map.
+func appendNumbers[Number uint32 | int64](buffer []byte, opening string, numbers map[string]Number) []byte {
+	if len(numbers) == 0 {
+		return buffer
+	}
+	for _, name := range slices.Sorted(maps.Keys(numbers)) {
+		buffer = append(appendString(append(buffer, opening...), name), ':')
+		buffer, opening = strconv.AppendInt(buffer, int64(numbers[name]), 10), ","
 	}
 	return append(buffer, '}')
+}
+
+func (o *object) setPrevious(value jsontext.Value) (err error) {
+	switch value.Kind() {
+	case '{':
+		o.operation.Previous = bytes.Clone(value)
+	case '"':
+		o.operation.Previous, err = jsontext.AppendUnquote([]byte{}, value)
+	default:
+		err = errors.New("must be a JSON object, or its text as a string")
+	}
+	return err
+}
+
+func (o *object) setAdditions(value jsontext.Value) error {
+	if len(value) > dagkv.MaxValueBytes || json.Unmarshal(value, &o.operation.Add) != nil {
+		return errors.New("must be an object of at most 1 MiB that maps JSON Pointers to integers of 64 bits")
+	}
+	if len(o.operation.Add) == 0 {
+		o.operation.Add = nil
+	}
+	return nil
+}
+
+func (o *object) setReplacements(value jsontext.Value) error {
+	if len(value) > dagkv.MaxValueBytes || json.Unmarshal(value, &o.operation.Replace) != nil {
+		return errors.New("must be an array of JSON Pointers, of at most 1 MiB")
+	}
+	if len(o.operation.Replace) == 0 {
+		o.operation.Replace = nil
+	}
+	return nil
 }
 
 func (o *object) setPatch(value jsontext.Value) error {

@@ -33,7 +33,7 @@ func StreamRecord(buffer []byte, record dagkv.Record, flush FlushFunc) []byte {
 	} else {
 		buffer = appendValue(buffer, record.Value, flush)
 	}
-	buffer = appendString(append(buffer, `,"version":`...), record.Version)
+	buffer = appendNumbers(appendString(append(buffer, `,"version":`...), record.Version), `,"ranks":{`, record.Ranks)
 	if record.ConflictCount > 0 {
 		buffer = strconv.AppendInt(append(buffer, `,"conflicts":`...), int64(record.ConflictCount), 10)
 	}
@@ -52,16 +52,15 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 	switch {
 	case operation.Delete:
 		buffer = append(buffer, `,"delete":true`...)
-	case operation.Patch != nil:
-		buffer = appendPatch(buffer, operation)
-	default:
+	case operation.Patch == nil && len(operation.Add) == 0:
 		buffer = appendValue(buffer, operation.Value, KeepBuffer)
 	}
+	buffer = appendDocumentFields(buffer, operation)
 	if operation.IfVersion != "" {
 		buffer = appendString(append(buffer, `,"if_version":`...), operation.IfVersion)
 	}
 	if len(operation.IfVersions) > 0 {
-		buffer = appendVersions(append(buffer, `,"if_versions":`...), operation.IfVersions)
+		buffer = appendStrings(append(buffer, `,"if_versions":`...), operation.IfVersions)
 	}
 	if operation.IfNoVersions {
 		buffer = append(buffer, `,"if_no_versions":true`...)
@@ -80,13 +79,13 @@ func IsConditional(operation dagkv.Operation) bool {
 	return operation.IfVersion != "" || len(operation.IfVersions) > 0 || operation.IfNoVersions || operation.IfAbsent || operation.IfPresent
 }
 
-func appendVersions(buffer []byte, versions []dagkv.Version) []byte {
+func appendStrings[Text ~string](buffer []byte, texts []Text) []byte {
 	buffer = append(buffer, '[')
-	for i, version := range versions {
+	for i, text := range texts {
 		if i > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = appendString(buffer, version)
+		buffer = appendString(buffer, text)
 	}
 	return append(buffer, ']')
 }

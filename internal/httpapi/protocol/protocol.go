@@ -20,6 +20,8 @@ const (
 	maxVersionListBytes = 256 << 10
 	// MaxLineBytes bounds the JSON form of one operation or record.
 	MaxLineBytes = MaxEscapeFactor*(dagkv.MaxKeyBytes+dagkv.MaxValueBytes) + maxVersionListBytes + 4096
+	// MaxRecordLineBytes bounds a line of a scan or a watch. Escapes at most double a merged document, and its ranks have paths of the same size.
+	MaxRecordLineBytes = MaxLineBytes + 4*dagkv.MaxDocumentBytes
 	// MaxBatchBodyBytes bounds the JSON form of a batch.
 	MaxBatchBodyBytes = MaxEscapeFactor*dagkv.MaxBatchBytes + 256*dagkv.MaxBatchOperations
 

@@ -57,15 +57,23 @@ func TestDecodeOperationNamesTheCause(t *testing.T) {
 
 func isSameOperation(a, b dagkv.Operation) bool {
 	hasSameValue := bytes.Equal(a.Value, b.Value)
-	a.Value, b.Value = nil, nil
+	normalizeOperation := func(o *dagkv.Operation) {
+		o.Value, o.Patch, o.Previous = nil, removeWhitespace(o.Patch), removeWhitespace(o.Previous)
+	}
+	normalizeOperation(&a)
+	normalizeOperation(&b)
 	return hasSameValue && reflect.DeepEqual(a, b)
+}
+
+func removeWhitespace(text []byte) []byte {
+	return bytes.Join(bytes.Fields(bytes.TrimPrefix(text, []byte("\ufeff"))), nil)
 }
 
 // A condition that the encoding omits would make a write unconditional.
 func TestEveryConditionIsEncoded(t *testing.T) {
 	samples := map[reflect.Kind]any{reflect.Bool: true, reflect.String: dagkv.Version("1"), reflect.Slice: []dagkv.Version{"1", "2"}}
 	for field := range reflect.TypeFor[dagkv.Operation]().Fields() {
-		if slices.Contains([]string{"Key", "Value", "Delete", "Patch", "Ranks"}, field.Name) {
+		if slices.Contains([]string{"Key", "Value", "Delete", "Patch", "Ranks", "Add", "Replace", "Previous", "Overwrite"}, field.Name) {
 			continue
 		}
 		operation := dagkv.Operation{Key: "a"}
@@ -85,6 +93,8 @@ func FuzzDecodeOperation(f *testing.F) {
 	f.Add([]byte(`{"k\u0065y":"a","value":"\ud83d\udd27\n","if_version":"1","other":[{}]}`))
 	f.Add([]byte(`{"key":"a","value":"","delete":true,"if_present":true}`))
 	f.Add([]byte(`{"key":"a","patch":{"b": [1.10], "\u0063":null},"ranks":{"b":1,"c":4294967295},"if_absent":true}`))
+	f.Add([]byte(`{"key":"a","patch":{"b":{}},"add":{"/c":-9223372036854775808},"replace":["/b"]}`))
+	f.Add([]byte(`{"key":"a","value":"{\"b\":2}","previous":"{\"b\":1}","ranks":{"b":1},"overwrite":true}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		var decoder LineDecoder
 		_, _ = DecodeBatch(bytes.NewReader(line))

@@ -29,7 +29,7 @@ type Filter uint8
 const (
 	// WithValue selects the keys with a version that is not a tombstone. Their winner may be one.
 	WithValue Filter = iota
-	// WithConflict selects the keys with more than one version.
+	// WithConflict selects the keys with more than one version, and those for which each scan calls SelectKey.
 	WithConflict
 	filterCount
 )
@@ -246,6 +246,14 @@ func (c *Scanner) recordKey(live []Entry) {
 		s.runFirst = append(s.runFirst[:0], c.key...)
 	}
 	s.runEnd, s.runKeyCount, s.hasRunStep = append(append(s.runEnd[:0], c.key...), 0), s.runKeyCount+1, true
+}
+
+// SelectKey keeps later scans with the same filter from skipping the current key, whose value they need.
+func (c *Scanner) SelectKey() {
+	if s := c.skips; s.runKeyCount > 0 {
+		s.runEnd, s.runKeyCount = append(s.runEnd[:0], c.key...), s.runKeyCount-1
+		c.endRun(maxFoundRanges)
+	}
 }
 
 // endRun records the current run, and adds the found ranges to the list if there are minFoundCount.

@@ -1,3 +1,3 @@
-// Package documenttest has only tests. They patch documents on real processes under faults, and check the
-// record of requests and responses against a model that shares no code with internal/document.
+// Package documenttest checks the guarantee of documents from requests and responses alone, and shares no code with internal/document.
+// RunHistory drives any Fleet. The tests of this package run it, and a load under faults, on real processes.
 package documenttest

@@ -82,9 +82,9 @@ func TestPatchesSurviveFaults(t *testing.T) {
 			requireNoError(t, err)
 			history = append(history, version)
 		}
-		record.assignTimes(t, history)
+		record.assignStamps(t, history)
 		record.checkCalls(t)
-		checkFinalDocuments(f, key, record.mergeAllPatches())
+		checkFinalDocuments(f, key, record.mergeAllPatches(t))
 		t.Logf("key %s: %d patches sent, %d stored, %d reads", key, len(record.patches), len(history), len(record.reads))
 	}
 	t.Logf("%d patches refused for their rank, %d reads of several live versions", load.refusedCount.Load(), load.mergedReadCount.Load())

@@ -107,6 +107,7 @@ func (l *load) sendPatch(n *node, patch *patchCall) {
 		pairs = append(pairs, strconv.Quote(name)+":"+value)
 	}
 	operation := dagkv.Operation{Key: patch.key, Patch: []byte("{" + strings.Join(pairs, ",") + "}"), Ranks: patch.ranks}
+	operation.Add = map[string]int64{"/" + counterName: 1}
 	l.gate.RLock()
 	patch.start = l.sequence.Add(1)
 	result, err := n.api.Apply(l.fleet.ctx, []dagkv.Operation{operation})
@@ -146,8 +147,11 @@ func (l *load) readDocuments(n *node, key string, isScan bool) {
 	if err == nil {
 		read.members, err = parseMembers(document.Value)
 	}
-	if err != nil || document.ConflictCount != 0 {
-		l.fleet.t.Errorf("read %+v has %d conflicts, expected 0; error: %v", read, document.ConflictCount, err)
+	if !isScan {
+		read.conflicts = append([]dagkv.Conflict{}, document.Conflicts...)
+	}
+	if err != nil || !isScan && document.ConflictCount != len(document.Conflicts) {
+		l.fleet.t.Errorf("read %+v lists %d of %d conflicts; error: %v", read.call, len(document.Conflicts), document.ConflictCount, err)
 	}
 	if len(document.Versions) > 1 {
 		l.mergedReadCount.Add(1)

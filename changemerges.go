@@ -1,0 +1,111 @@
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/document"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// changedDocument is a key whose merge a change may have altered.
+type changedDocument struct {
+	key string
+	// version is that of the write. It is empty for a purge.
+	version Version
+}
+
+// yieldChange yields a block or a part of a gap without its stamps, and then the merges that it has altered.
+func (f *changeFeed) yieldChange(ctx context.Context, change Change) error {
+	var changed []changedDocument
+	for i := 0; i < len(change.Operations) && !f.options.Raw; i++ {
+		operation := &change.Operations[i]
+		isStamped, err := f.removeStamps(ctx, operation)
+		if err != nil {
+			return err
+		}
+		// A put or a delete alters a merge if it supersedes a patch, and loses to another one.
+		mayLose := (change.Gap || len(operation.Supersedes) > 0) && (f.hasStampedValues || f.options.Since != "")
+		if isStamped || mayLose {
+			changed = append(changed, changedDocument{operation.Key, operation.Version})
+		}
+	}
+	for i := 0; i < len(change.Purges) && !f.options.Raw; i++ {
+		changed = append(changed, changedDocument{key: change.Purges[i].Key})
+		if _, err := f.removeStamps(ctx, change.Purges[i].Winner); err != nil {
+			return err
+		}
+	}
+	if !f.yield(change, nil) {
+		return errIterationStopped
+	}
+	for _, candidate := range changed {
+		merge, err := f.readMerge(ctx, candidate)
+		if err != nil {
+			return err
+		}
+		if merge != nil && !f.yield(Change{Merged: true, Operations: []ChangeOperation{*merge}}, nil) {
+			return errIterationStopped
+		}
+	}
+	return nil
+}
+
+// removeStamps accepts a nil operation.
+func (f *changeFeed) removeStamps(ctx context.Context, operation *ChangeOperation) (isStamped bool, err error) {
+	if operation == nil || !document.MayHaveStamps(operation.Value) {
+		return false, nil
+	}
+	parseValue := func() error {
+		var parsed document.Document
+		if isStamped = parseStamped(&parsed, operation.Value); isStamped {
+			operation.Value, f.hasStampedValues = parsed.EncodeObject(), true
+		}
+		return nil
+	}
+	if len(operation.Value) > smallDocumentBytes {
+		err = f.node.useDocuments(ctx, parseValue)
+	} else {
+		err = parseValue()
+	}
+	return isStamped, err
+}
+
+// readMerge returns nil unless the key is a document that differs from its winner. A write that is superseded leaves that to its successor.
+func (f *changeFeed) readMerge(ctx context.Context, changed changedDocument) (merge *ChangeOperation, err error) {
+	key := []byte(changed.key)
+	needsMerge := func(live []store.Entry) bool {
+		isLive := len(live) > 1 && slices.Contains(listVersions(live), changed.version)
+		return len(live) > 0 && !live[0].Deleted && (isLive || changed.version == "")
+	}
+	var live []store.Entry
+	if err := f.useStore(ctx, func() (err error) {
+		f.run.store.LockPositions()
+		defer f.run.store.UnlockPositions()
+		live, err = f.run.store.FindVersions(key)
+		return err
+	}); err != nil || !needsMerge(live) {
+		return nil, err
+	}
+	err = f.node.useDocuments(ctx, func() error {
+		return f.node.readVersions(key, func(live []store.Entry) error {
+			merge = nil
+			readContent := f.node.newContentReader(key)
+			record, err := makeRawRecord(key, live, readContent)
+			if err != nil || !document.MayHaveStamps(record.Value) {
+				return err
+			}
+			winnerVersion := record.Version
+			isMerged, err := mergeRecord(&record, new(document.Document), live, readContent)
+			if isMerged {
+				merge, f.hasStampedValues = &ChangeOperation{Key: record.Key, Value: record.Value, Version: winnerVersion, Supersedes: []Version{}}, true
+			}
+			return err
+		})
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	}
+	return merge, err
+}
