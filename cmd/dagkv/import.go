@@ -9,15 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/importfile"
 )
 
 // importRequest has the flags and the argument of "dagkv import".
 type importRequest struct {
-	path      string
-	options   importfile.Options
-	batchSize int
+	path, previousPath string
+	overwrites         bool
+	options            importfile.Options
+	batchSize          int
 }
 
 func newImportCommand() *cobra.Command {
@@ -48,6 +50,15 @@ Other formats are checked whole before anything is saved, and no number or text 
 	flags.IntVar(&request.batchSize, "batch-size", 1000, "`count` of operations in one block")
 	flags.StringVar(&request.options.KeyTemplate, "key", "", "`template` of each document's key, in which {NAME} is its cell or member NAME")
 	flags.StringVar(&request.options.Encoding, "encoding", "", "character encoding, by a `name` such as windows-1252, of a file without a byte order mark (default UTF-8)")
+	flags.Func("previous", "write only the members that differ from this earlier version of the `file`", func(path string) error {
+		if request.previousPath = path; path == "" || path == standardStream {
+			return errors.New("expected the name of a file")
+		}
+		request.options.NeedsUniqueKeys = true
+		return nil
+	})
+	flags.BoolVar(&request.overwrites, "overwrite", false, "also replace keys that have been patched, and rewrite unchanged values")
+	command.MarkFlagsMutuallyExclusive("previous", "overwrite")
 	format := addFormatFlag(command, importfile.FormatCSV, importfile.FormatJSON, importfile.FormatCouchDB, importfile.FormatMongoDB, importfile.FormatEtcd)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		request.path, request.options.Format = getArgument(session.arguments, 0, standardStream), *format
@@ -69,8 +80,8 @@ Other formats are checked whole before anything is saved, and no number or text 
 }
 
 func (r *importRequest) importHistory(ctx context.Context, session *session) (importedCount int, err error) {
-	if r.options != (importfile.Options{Format: formatCAR}) {
-		return 0, errors.New("--format car takes neither --key nor --encoding")
+	if r.options != (importfile.Options{Format: formatCAR}) || r.overwrites {
+		return 0, errors.New("--format car takes none of --key, --encoding, --previous and --overwrite")
 	}
 	err = readInputWithProgress(ctx, r.path, "importing", func(input io.Reader) (err error) {
 		pipe := copyToPipe(ctx, input)
@@ -99,7 +110,7 @@ func (r *importRequest) importLines(ctx context.Context, session *session) (impo
 		}
 		pipe := copyToPipe(ctx, text)
 		defer pipe.Close()
-		importedCount, err = session.Import(ctx, pipe, r.batchSize)
+		importedCount, err = r.sendLines(ctx, session, pipe)
 		return err
 	})
 	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && importedCount == 0 && hint != "" {
@@ -108,13 +119,41 @@ func (r *importRequest) importLines(ctx context.Context, session *session) (impo
 	return importedCount, err
 }
 
-// importConverted sends nothing until the whole file is converted.
-func (r *importRequest) importConverted(ctx context.Context, session *session) (int, error) {
-	var spool *importfile.Spool
-	err := readInputWithProgress(ctx, r.path, "checking", func(input io.Reader) (err error) {
-		spool, err = importfile.Convert(input, r.options)
+func (r *importRequest) sendLines(ctx context.Context, session *session, lines io.Reader) (int, error) {
+	if r.overwrites {
+		return session.Import(ctx, lines, r.batchSize, client.WithOverwrite())
+	}
+	return session.Import(ctx, lines, r.batchSize)
+}
+
+func convertFile(ctx context.Context, path string, options importfile.Options) (spool *importfile.Spool, err error) {
+	err = readInputWithProgress(ctx, path, "checking", func(input io.Reader) (err error) {
+		spool, err = importfile.Convert(input, options)
 		return err
 	})
+	return spool, err
+}
+
+// convertChanges returns the operations of the file, or with --previous those that have changed.
+func (r *importRequest) convertChanges(ctx context.Context) (*importfile.Spool, error) {
+	current, err := convertFile(ctx, r.path, r.options)
+	if err != nil || r.previousPath == "" {
+		return current, err
+	}
+	defer current.Remove()
+	options := r.options
+	options.NeedsUniqueKeys = false
+	previous, err := convertFile(ctx, r.previousPath, options)
+	if err != nil {
+		return nil, fmt.Errorf("--previous %s: %w", r.previousPath, err)
+	}
+	defer previous.Remove()
+	return current.CompareWithPrevious(ctx, previous)
+}
+
+// importConverted sends nothing until the whole file is converted.
+func (r *importRequest) importConverted(ctx context.Context, session *session) (int, error) {
+	spool, err := r.convertChanges(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("%w (nothing was saved)", err)
 	}
@@ -122,7 +161,7 @@ func (r *importRequest) importConverted(ctx context.Context, session *session) (
 	lines := spool.NewReader()
 	bar := newProgressBar("importing", lines.Size(), true)
 	defer clearProgressBar(bar)
-	importedCount, err := session.Import(ctx, io.TeeReader(lines, &progressWriter{bar: bar}), r.batchSize)
+	importedCount, err := r.sendLines(ctx, session, io.TeeReader(lines, &progressWriter{bar: bar}))
 	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && r.options.GetPositionUnit() != "line" {
 		err = fmt.Errorf("%w; each %s counts as one line", err, r.options.GetPositionUnit())
 	}

@@ -29,6 +29,8 @@ type Options struct {
 	KeyTemplate string
 	// Encoding names the character encoding of a file without a byte order mark. The default is UTF-8.
 	Encoding string
+	// NeedsUniqueKeys refuses two operations on one key in every format, as Spool.CompareWithPrevious requires.
+	NeedsUniqueKeys bool
 }
 
 // record is one operation of a file.
@@ -44,7 +46,9 @@ type record struct {
 type parser func(input io.Reader, emit func(record) error) error
 
 // NeedsConversion is false for JSON Lines of operations, which the node reads as they arrive.
-func (o Options) NeedsConversion() bool { return o.Format != FormatJSONLines || o.KeyTemplate != "" }
+func (o Options) NeedsConversion() bool {
+	return o.Format != FormatJSONLines || o.KeyTemplate != "" || o.NeedsUniqueKeys
+}
 
 // GetPositionUnit names what the lines of a converted file count.
 func (o Options) GetPositionUnit() string {
@@ -57,7 +61,7 @@ func (o Options) GetPositionUnit() string {
 func (o Options) selectParser() (parser, error) {
 	if o.KeyTemplate == "" {
 		switch o.Format {
-		case FormatJSON:
+		case FormatJSON, FormatJSONLines:
 			return parseOperations, nil
 		case FormatCouchDB:
 			return parseCouchDB, nil
@@ -101,7 +105,11 @@ func Convert(input io.Reader, options Options) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = parse(text, spool.add); err == nil {
+	err = parse(text, func(next record) error {
+		next.mayRepeat = next.mayRepeat && !options.NeedsUniqueKeys
+		return spool.add(next)
+	})
+	if err == nil {
 		err = cmp.Or(spool.lines.flush(), spool.checkKeys(options.GetPositionUnit()))
 	} else if hint != "" && spool.lineCount == 0 {
 		err = fmt.Errorf("%w; %s", err, hint)

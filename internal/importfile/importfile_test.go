@@ -23,6 +23,12 @@ func convertText(t *testing.T, input io.Reader, options Options) (operations []s
 	if err != nil {
 		return nil, nil, err
 	}
+	return listOperations(t, spool)
+}
+
+// listOperations removes spool. An operation with a previous value ends with " was PREVIOUS".
+func listOperations(t *testing.T, spool *Spool) (operations []string, lines []int, err error) {
+	t.Helper()
 	defer spool.Remove()
 	text, err := io.ReadAll(spool.NewReader())
 	for index, line := range bytes.Split(text, []byte("\n")) {
@@ -36,6 +42,9 @@ func convertText(t *testing.T, input io.Reader, options Options) (operations []s
 		description := operation.Key + "=" + string(operation.Value)
 		if operation.Delete {
 			description = operation.Key + " deleted"
+		}
+		if operation.Previous != nil {
+			description += " was " + string(operation.Previous)
 		}
 		operations, lines = append(operations, description), append(lines, index+1)
 	}
