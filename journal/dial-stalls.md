@@ -26,6 +26,9 @@ So each of them now gets a dial that ends after 0.9 s, before the first repeat. 
 | 1 | 149 | Yes |
 | **2** | 187 | Yes |
 
+With real processes and ten relays that no node reached, an idle tablet's interface carried 83 B/s before and 75 B/s after, over 180 s that began 370 s after the fault.
+A route that was then restored was used after 14 s and 10 s; that single trial says little, since it depends on the address's turn.
+
 `TestOldDialRequestsShareABudget` limited the number of dials to 66, which no solution can meet. It now limits SYNs and handshakes to what the previous code sent.
 Addresses that accept a connection keep their limits, since a handshake costs about 4 kB. That remains a known issue.
 

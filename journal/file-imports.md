@@ -30,6 +30,12 @@ I expected Pebble to cost 2 µs per row and 40 MB, and chose it to avoid own cod
 The buckets take 70 lines. Their memory is 4 MiB and about a tenth of a byte per row; 100,000 rows peak at 40 MB. A map in memory was not tried, since it grows with the file.
 The whole import took 17.6 s, most of it in the node. 1,000,000 MongoDB documents (147 MB) took 4.8 s of CPU time in the command, and 47 MB.
 
+## Comparing with the previous file
+
+`--previous` converts both files, and looks up each row's key in the sorted entries of the earlier one, 64 entries per read. Sorting both files by key and merging them would save those reads,
+but the node's errors would no longer name a line of the file. Two files of 2,000,000 rows, of which 1% differed, took 30 s, 26 s of CPU time and 64 MB.
+A key may occur only once in the new file: a second row would be compared with the old file, and so would leave the first row's changes in place.
+
 ## What is guessed, and what is refused
 
 - The separator is the one that gives the header the columns of `--key`. Counting separators fails on `id;weight, kg`.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -63,8 +64,8 @@ func isDocument(value jsontext.Value) bool { return value.Kind() == '{' && value
 // findOperation returns the last operation of key and its line, or zero values. It needs keyIndex.buildPages.
 func (s *Spool) findOperation(key string) (dagkv.Operation, []byte, error) {
 	offsets, err := s.keys.findOffsets(maphash.String(keyHashSeed, key))
-	for i := len(offsets) - 1; i >= 0; i-- {
-		if operation, line, err := s.readOperation(offsets[i]); err != nil || operation.Key == key {
+	for _, offset := range slices.Backward(offsets) {
+		if operation, line, err := s.readOperation(offset); err != nil || operation.Key == key {
 			return operation, line, err
 		}
 	}

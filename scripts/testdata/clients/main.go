@@ -42,7 +42,9 @@ func main() {
 
 	requireSuccess(client.PatchDocumentWithResponse(ctx, key, &api.PatchDocumentParams{Rank: &[]string{"status:3"}}, api.PatchDocumentJSONRequestBody{"status": "done", "note": nil}))
 	requireSuccess(client.ApplyBatchWithResponse(ctx, nil, api.ApplyBatchJSONRequestBody{Operations: []api.Operation{{Key: key, Patch: &map[string]any{"hours": 2}}}}))
-	requireEqual(*requireSuccess(client.GetDocumentWithResponse(ctx, key, nil)).JSON200, map[string]any{"status": "done", "hours": 2.0})
+	document, err := requireSuccess(client.GetDocumentWithResponse(ctx, key, &api.GetDocumentParams{Conflicts: new(true)})).JSON200.AsDocumentWithConflicts()
+	requireEqual(err, nil)
+	requireEqual(document.Value, map[string]any{"status": "done", "hours": 2.0})
 
 	absent, err := client.GetValueWithResponse(ctx, "absent", nil)
 	requireEqual(err, nil)
