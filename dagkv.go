@@ -24,6 +24,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/watermark"
@@ -57,7 +58,9 @@ type Node struct {
 	estimator     progress.Estimator
 	readBudget    *readBudget
 	patchQueue    patchQueue
+	patchWriters  *patchWriters
 	directories   subdirectories
+	revocations   *revocation.Store
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -114,7 +117,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
-	n.syncMode = options.SyncMode
+	n.syncMode, n.patchWriters = options.SyncMode, newPatchWriters()
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
@@ -131,7 +134,10 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err != nil {
+	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err == nil {
+		err = n.openRevocations(replicaStore)
+	}
+	if err != nil {
 		return nil, errors.Join(err, replicaStore.Close())
 	}
 	n.watermark = watermark.NewTrackerAt(n.directories.watermark, credentials.Name)
@@ -210,7 +216,7 @@ func (n *Node) useStore(use func() error) error {
 		}
 		err := use()
 		if fileutil.IsOutOfDescriptors(err) && !errors.Is(err, ErrStorage) {
-			return store.ErrOutOfDescriptors
+			return fmt.Errorf("%w: %w", ErrBusy, store.ErrOutOfDescriptors)
 		}
 		return n.store.ClassifyError(err)
 	})

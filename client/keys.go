@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-// Get returns the winning version of key, or dagkv.ErrNotFound. For a deleted
+// Get returns the winning version of key or its merged document, or dagkv.ErrNotFound. For a deleted
 // key, the record that accompanies that error has Version and Deleted.
 func (c *Client) Get(ctx context.Context, key string, options ...Option) (dagkv.Record, error) {
 	response, err := c.send(ctx, call{path: "/v1/kv/" + url.PathEscape(key), options: options})
@@ -35,6 +36,11 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (dagkv.
 	}
 	record.Value = value.Bytes()
 	return record, nil
+}
+
+// GetRaw is Get without a merge: it returns the stored bytes of the winner.
+func (c *Client) GetRaw(ctx context.Context, key string, options ...Option) (dagkv.Record, error) {
+	return c.Get(ctx, key, append(slices.Clip(options), withParameter("raw", "true"))...)
 }
 
 // Versions returns the live versions of key, the winner first.
@@ -61,23 +67,15 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (dag
 
 // Apply writes operations as one atomic block. When only the wait of
 // WithRelayWait fails, it returns the saved write together with the error.
+// A write whose outcome is unknown is never repeated. If the node saves it later, it supersedes no write that started after Apply returned.
 func (c *Client) Apply(ctx context.Context, operations []dagkv.Operation, options ...Option) (dagkv.WriteResult, error) {
-	request, err := buildWriteCall(operations)
-	if err != nil {
-		return dagkv.WriteResult{}, err
-	}
-	request.options = options
-	var response protocol.WriteResponse
-	err = c.exchangeJSON(ctx, request, &response)
-	if failure, ok := errors.AsType[*Error](err); ok {
-		response = failure.GetWrite()
-	}
+	response, err := c.writeWithTicket(ctx, operations, options)
 	return response.ToResult(), err
 }
 
 // buildWriteCall sends one unconditional put or delete without JSON, which saves escaping its value.
 func buildWriteCall(operations []dagkv.Operation) (call, error) {
-	if len(operations) != 1 || protocol.IsConditional(operations[0]) || operations[0].Patch != nil {
+	if len(operations) != 1 || !protocol.IsPlain(operations[0]) {
 		body, err := protocol.EncodeBatch(operations)
 		return call{method: http.MethodPost, path: "/v1/batch", body: bytes.NewReader(body)}, err
 	}
@@ -92,14 +90,20 @@ func buildWriteCall(operations []dagkv.Operation) (call, error) {
 // Import streams JSON Lines of operations to the node, batchSize to a block (0
 // selects the default), and returns how many were saved. After an *Error the
 // count is exact; after any other error it is unknown, and returned as 0.
+// It stops with dagkv.ErrStaleTicket before it would supersede a version that another call wrote after its start.
 // A failed dial leaves lines unread. Otherwise Import waits for a Read of lines that is in progress, unless ctx has ended,
 // and starts none after it has returned. It closes an *io.PipeReader instead of waiting, so pass an input that may be idle as one.
-func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (int, error) {
-	query := url.Values{}
+func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int, options ...Option) (int, error) {
+	ticket, err := c.fetchTicket(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// The input cannot be repeated, so the grace period exempts the older edits that replicate during the import.
+	query := url.Values{protocol.TicketParameter: {ticket}, protocol.GracePeriodParameter: {"0"}}
 	if batchSize != 0 {
 		query.Set("batch_size", strconv.Itoa(batchSize))
 	}
-	return c.upload(ctx, call{path: "/v1/import", query: query}, lines)
+	return c.upload(ctx, call{path: "/v1/import", query: query, options: options}, lines)
 }
 
 func (c *Client) upload(ctx context.Context, request call, input io.Reader) (int, error) {

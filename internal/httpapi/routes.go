@@ -42,6 +42,8 @@ const apiPrefix = "/v1/"
 
 var commonParameters = []string{"after", "timeout", protocol.ViewTokenParameter}
 
+var repeatableParameters = []string{"after", "rank", "add", "replace"}
+
 type methods map[string]handlerFunc
 
 func (s *Server) buildRoutes(faultInjection bool) []route {
@@ -49,12 +51,12 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 	download := func(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
 		return s.withMaintenanceSlot(newDownloadHandler(contentType, produce))
 	}
-	writeParameters, scanParameters := []string{"wait"}, []string{"prefix", "start_after", "limit"}
+	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "limit"}
 	routes := []route{
-		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, writeParameters},
-		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, scanParameters},
+		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, append([]string{"raw"}, writeParameters...)},
+		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, append([]string{"raw"}, scanParameters...)},
 		{"/v1/documents/{key}", accessFull, methods{get: s.handleGetDocument, http.MethodPatch: s.handlePatchDocument},
-			[]string{"wait", "rank", "versions"}},
+			append([]string{"wait", "rank", "add", "replace", "versions", "conflicts"}, ticketParameters...)},
 		{"/v1/documents", accessFull, methods{get: s.withStreamLease(s.handleScanDocuments)}, scanParameters},
 		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", accessFull, methods{get: s.withStreamLease(s.handleConflicts)}, scanParameters},
@@ -62,10 +64,11 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/acknowledge-loss", accessFull, methods{post: s.handleAcknowledgeLoss}, nil},
 		{"/v1/force-ready", accessFull, methods{post: s.handleForceReady}, nil},
 		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},
-		{"/v1/import", accessFull, methods{post: s.handleImport}, []string{"batch_size", "wait"}},
-		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts"}},
+		{"/v1/import", accessFull, methods{post: s.handleImport}, append([]string{"batch_size", "overwrite"}, writeParameters...)},
+		{"/v1/ticket", accessFull, methods{get: s.handleGetTicket}, nil},
+		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts", "raw"}},
 		{"/v1/changes", accessFull, methods{get: s.handleChanges, post: s.handleLongCursor},
-			[]string{"since", "prefix", "limit", "follow", "gaps"}},
+			[]string{"since", "prefix", "limit", "follow", "gaps", "raw"}},
 		{"/v1/history/{key}", accessFull, methods{get: s.withStreamLease(s.handleKeyHistory)}, []string{"start_after", "limit"}},
 		{"/v1/revert", accessFull, methods{post: s.handleRevert}, []string{"author", "since", "prefix", "dry_run"}},
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
@@ -109,6 +112,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
 	matched, parameter := s.matchRoute(request.URL.Path)
 	x := newExchange(writer, request, parameter, s.budgets)
+	x.arrivalTicket = s.node.IssueTicket()
 	defer x.releaseWaitingSlot()
 	defer func() { s.metrics.observeRequest(matched.pattern, request.Method, x.statusCode, time.Since(startTime)) }()
 	err := s.dispatch(x, matched)
@@ -187,7 +191,7 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 // checkParameters refuses what ignoring would turn into another request: a misspelled filter or condition, or the rest of a key after an unescaped "?".
 func (r *route) checkParameters(query url.Values) error {
 	for name, values := range query {
-		if name != "after" && name != "rank" && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
+		if !slices.Contains(repeatableParameters, name) && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
 			return protocol.Errorf(dagkv.ErrInvalid, "query parameter %.40q is repeated with different values", name)
 		}
 		if !slices.Contains(r.parameters, name) && !slices.Contains(commonParameters, name) {

@@ -8,7 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
-// These tests show known issues of README.md. A failed set-up is still an error.
+// These tests show bugs of docs/known-issues.md. A failed set-up is still an error.
 
 var expectFailure = knownfault.ExpectFailure
 
