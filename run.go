@@ -10,7 +10,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -18,6 +17,8 @@ import (
 
 // replicaRun is an open store and its syncer. A rebuild of the index replaces it, and voids its log positions.
 type replicaRun struct {
+	// id is random. A Ticket names it, since log positions of different runs are not comparable.
+	id      uint64
 	store   *store.Store
 	replica *syncer.Replica
 	// earlierCounters are the totals of the runs before this one.
@@ -41,10 +42,13 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if retentionBytes == 0 && !isRelay {
 		retentionBytes = syncer.DefaultRetentionBytes
 	}
+	if syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
+		n.revocations.ClearPreviouslyRevoked()
+	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
-		PreviouslyRevoked: overlay.ListPreviouslyRevoked(n.directories.network, n.credentials),
+		PreviouslyRevoked: n.revocations.ListPreviouslyRevoked(),
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
@@ -58,7 +62,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if err != nil {
 		return err
 	}
-	run := &replicaRun{store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
+	run := &replicaRun{id: rand.Uint64(), store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
 	run.running, run.cancel = context.WithCancelCause(n.closing)
 	replica.Tick(time.Now())
 	run.syncTasks.Go(func() { replica.Run(run.running) })

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -47,6 +48,8 @@ type Client struct {
 	baseURL, token string
 	// directoryID is set by NewFromDirectory.
 	directoryID string
+	// lastTicket is that of the last response to a write. It saves the next write a round trip.
+	lastTicket atomic.Pointer[issuedTicket]
 }
 
 // New returns a client of the API at address, which is host:port or a URL.
@@ -139,6 +142,9 @@ func WithRelayWait() Option { return withParameter("wait", "relay") }
 // unlimited). The call then fails with context.DeadlineExceeded.
 func WithTimeout(timeout time.Duration) Option { return withParameter("timeout", timeout.String()) }
 
+// WithOverwrite sets dagkv.Operation.Overwrite for each line of Import.
+func WithOverwrite() Option { return withParameter("overwrite", "true") }
+
 func withParameter(name, value string) Option {
 	return func(query url.Values) {
 		if value != "" {
@@ -149,14 +155,14 @@ func withParameter(name, value string) Option {
 
 // call describes one request.
 type call struct {
-	// onHeader, if set, gets the header of a 200 response to open.
-	onHeader func(http.Header)
-	method   string // The default is GET.
-	path     string
-	query    url.Values
-	options  []Option
-	header   http.Header
-	body     io.Reader
+	// onHeader, if set, gets the header of a 200 response to open. onAnyHeader gets that of an error response too.
+	onHeader, onAnyHeader func(http.Header)
+	method                string // The default is GET.
+	path                  string
+	query                 url.Values
+	options               []Option
+	header                http.Header
+	body                  io.Reader
 }
 
 // send returns the response whatever its status.
@@ -196,6 +202,9 @@ func (c *Client) open(ctx context.Context, call call) (io.ReadCloser, error) {
 	response, err := c.send(ctx, call)
 	if err != nil {
 		return nil, err
+	}
+	if call.onAnyHeader != nil {
+		call.onAnyHeader(response.Header)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()

@@ -14,8 +14,9 @@ paths:
       - $ref: "#/components/parameters/Key"
     get:
       operationId: getValue
-      summary: Read the winning value of a key
+      summary: Read the winning value of a key, or its merged document
       parameters:
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
@@ -25,7 +26,7 @@ paths:
           description: The value.
           headers:
             ETag: {required: true, description: The quoted version., schema: {type: string}}
-            Dagkv-Conflicts: {required: true, description: The number of live versions besides the winner., schema: {type: integer}}
+            Dagkv-Conflicts: {required: true, description: The number of edits that are not part of the value., schema: {type: integer}}
           content:
             application/octet-stream: {schema: {type: string, format: binary}}
         "304": {description: The version matches If-None-Match.}
@@ -43,6 +44,9 @@ paths:
       parameters: &keyWriteParameters
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
@@ -53,6 +57,7 @@ paths:
         "200": {$ref: "#/components/responses/Written"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/StaleTicket"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -72,6 +77,7 @@ paths:
       summary: Read a JSON object with its concurrent patches merged
       parameters:
         - {name: versions, in: query, description: Also send the header Dagkv-Versions., schema: {type: boolean}}
+        - {name: conflicts, in: query, description: Send a DocumentWithConflicts instead of the object., schema: {type: boolean}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
@@ -81,10 +87,14 @@ paths:
           description: The merged object, without its stamps.
           headers:
             ETag: {required: true, description: It changes with any live version., schema: {type: string}}
-            Dagkv-Conflicts: {required: true, description: The number of live versions that are not part of the object., schema: {type: integer}}
+            Dagkv-Conflicts: {required: true, description: The number of edits that are not part of the object., schema: {type: integer}}
             Dagkv-Versions: {description: "All live versions, the winner first, separated by commas.", schema: {type: string}}
           content:
-            application/json: {schema: {type: object}}
+            application/json:
+              schema:
+                anyOf:
+                  - {type: object, additionalProperties: true}
+                  - $ref: "#/components/schemas/DocumentWithConflicts"
         "304": {description: The ETag matches If-None-Match.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -96,21 +106,26 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     patch:
       operationId: patchDocument
-      summary: Replace top-level members of a JSON object. null removes a member.
+      summary: Apply a JSON merge patch (RFC 7396). Nested objects merge, and null removes a member.
       parameters:
         - name: rank
           in: query
-          description: The rank of a patched member, as MEMBER:RANK. The default is 0. A lower rank than the member's gets 412.
+          description: The rank of a patched member, as MEMBER:RANK. The default is 0. A lower rank than the member's gets 412, unless the patch has If-Match.
           schema: {type: array, items: {type: string}}
+        - {name: add, in: query, description: "An integer to add to a member, as POINTER:N. Concurrent additions all count.", schema: {type: array, items: {type: string}}}
+        - {name: replace, in: query, description: The JSON Pointer of an object of the patch that replaces the document's whole., schema: {type: array, items: {type: string}}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object}}
+          application/json: {schema: {type: object, additionalProperties: true}}
       responses: *writeResponses
 
   /v1/versions/{key}:
@@ -141,10 +156,11 @@ paths:
     get:
       operationId: scanRecords
       summary: Stream records in key order, from one consistent view
-      parameters: &scanParameters
+      parameters:
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/Prefix"
-        - {name: start_after, in: query, description: Select the keys that sort after this one., schema: {type: string}}
-        - {name: limit, in: query, description: The maximum record count. 0 is unlimited., schema: {type: integer, minimum: 0}}
+        - &scanStart {name: start_after, in: query, description: Select the keys that sort after this one., schema: {type: string}}
+        - &scanLimit {name: limit, in: query, description: The maximum record count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses: &scanResponses
@@ -162,7 +178,12 @@ paths:
     get:
       operationId: scanDocuments
       summary: Stream the merged JSON objects in key order, from one consistent view. Other values are omitted.
-      parameters: *scanParameters
+      parameters: &scanParameters
+        - $ref: "#/components/parameters/Prefix"
+        - *scanStart
+        - *scanLimit
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: One document per line. A failure in mid-stream sends an error line and aborts the response.
@@ -178,7 +199,7 @@ paths:
   /v1/conflicts:
     get:
       operationId: scanConflicts
-      summary: Stream the winner of each key that has more than one live version
+      summary: Stream the record of each key that has a conflict
       parameters: *scanParameters
       responses: *scanResponses
 
@@ -223,6 +244,7 @@ paths:
         - &changeLimit {name: limit, in: query, description: The maximum block count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - &changeFollow {name: follow, in: query, description: "Stay open, and repeat the cursor line.", schema: {type: boolean}}
         - &changeGaps {name: gaps, in: query, description: "Where blocks are missing, send the live versions that they left instead of 410.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses: &changeResponses
@@ -244,6 +266,7 @@ paths:
         - *changeLimit
         - *changeFollow
         - *changeGaps
+        - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
@@ -307,6 +330,9 @@ paths:
       parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
@@ -325,6 +351,10 @@ paths:
       summary: Stream operations in, one per line
       parameters:
         - {name: batch_size, in: query, description: Operations per block., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: overwrite, in: query, description: Sets overwrite in each operation., schema: {type: boolean}}
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
       requestBody:
         content:
           application/x-ndjson: {schema: {$ref: "#/components/schemas/Operation"}}
@@ -332,8 +362,23 @@ paths:
         "200": {$ref: "#/components/responses/Imported"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/StaleTicket"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/ticket:
+    get:
+      operationId: getTicket
+      summary: Get a ticket, which keeps a delayed write from superseding a later one
+      responses:
+        "200":
+          description: The present point in the node's merge order and clock.
+          content:
+            application/json:
+              schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/watch:
@@ -344,6 +389,7 @@ paths:
         - $ref: "#/components/parameters/Prefix"
         - {name: cursor, in: query, description: The id of the event after which to resume., schema: {type: string}}
         - {name: conflicts, in: query, description: Also report an unchanged winner when its key gains a losing version., schema: {type: boolean}}
+        - $ref: "#/components/parameters/Raw"
         - {name: Last-Event-ID, in: header, description: Overrides cursor., schema: {type: string}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
@@ -640,6 +686,7 @@ components:
 
   parameters:
     Key: {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8. No path cleaning applies.", schema: {type: string}}
+    Raw: {name: raw, in: query, description: "Give documents as they are stored, with their stamps and without a merge.", schema: {type: boolean}}
     Prefix: {name: prefix, in: query, description: Select the keys that start with this., schema: {type: string}}
     After: {name: after, in: query, description: Wait until the write with this position or CID is merged here., schema: {type: string}}
     Wait: {name: wait, in: query, description: Also wait until a relay has saved the write., schema: {type: string, enum: [relay]}}
@@ -648,6 +695,9 @@ components:
       in: query
       description: Limits after (default 10s) or wait (default unlimited). A duration such as 500ms, or a number of seconds.
       schema: {type: string}
+    Ticket: {name: ticket, in: query, description: "Date the write at this ticket, and supersede no version that was merged after it.", schema: {type: string}}
+    TicketAge: {name: ticket_age, in: query, description: A duration that is added to the time of the ticket., schema: {type: string}}
+    GracePeriod: {name: grace_period, in: query, description: Also supersede versions that are dated less than this duration after the write., schema: {type: string}}
     IfMatch: {name: If-Match, in: header, description: "Quoted versions, or *.", schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "* requires an absent key. A read also accepts quoted versions.", schema: {type: string}}
 
@@ -655,6 +705,7 @@ components:
     Written:
       description: The write is on stable storage.
       headers:
+        Dagkv-Ticket: {description: A new ticket., schema: {type: string}}
         ETag: {required: true, description: The quoted version., schema: {type: string}}
       content:
         application/json:
@@ -678,11 +729,17 @@ components:
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
     Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
     NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
+    StaleTicket:
+      description: The write would supersede a version that is newer than its ticket.
+      headers:
+        Dagkv-Ticket: {description: A new ticket. An import has none., schema: {type: string}}
+      content: *errorContent
     CursorExpired: {description: "A prune, a snapshot, a restore or a late edit after a purge has voided the cursor.", content: *errorContent}
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}
-    Timeout: {description: The wait timed out. A write is saved locally if the error has a block., content: *errorContent}
+    # Generators name a type after each parameter, response and schema, and Timeout is also a parameter.
+    Timeout: {x-go-name: TimedOut, description: The wait timed out. A write is saved locally if the error has a block., content: *errorContent}
     Failure: {description: "A failure of the node: 507 for the disk, else 500.", content: *errorContent}
 
   schemas:
@@ -702,7 +759,7 @@ components:
             code:
               type: string
               enum: [invalid, not_relay, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
-                     too_large, internal, damaged, not_ready, busy, closed, timeout, storage]
+                     too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
             disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}
@@ -720,26 +777,56 @@ components:
         value_base64: {type: string, format: byte, description: Any other value.}
         deleted: {type: boolean}
         version: {type: string}
-        conflicts: {type: integer, description: "The number of other live versions, when there are any."}
+        ranks: &ranks
+          type: object
+          description: The ranks of members of the document, by top-level name or JSON Pointer.
+          additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+        conflicts: {type: integer, description: "The number of edits that are not part of the value, when there are any."}
     Document:
       type: object
       required: [key, value, versions]
       properties:
         key: {type: string}
-        value: {type: object, description: "The merged object, without its stamps."}
+        value: {type: object, additionalProperties: true, description: "The merged object, without its stamps."}
         versions: {type: array, items: {type: string}, description: "All live versions, the winner first."}
-        conflicts: {type: integer, description: "The number of live versions that are not part of value, when there are any."}
+        conflicts: {type: integer, description: "The number of edits that are not part of value, when there are any."}
+    DocumentWithConflicts:
+      type: object
+      required: [value, conflicts, writer_count]
+      properties:
+        value: {type: object, additionalProperties: true}
+        writer_count: {type: integer, description: The processes that have patched the document since it was put. The limit is 4096.}
+        conflicts:
+          type: array
+          items:
+            type: object
+            description: Has one of value, removed, total and truncated.
+            required: [path, time]
+            properties:
+              path: {type: string, description: The JSON Pointer of a leaf. It is empty for a whole version.}
+              time: {type: string, format: date-time}
+              value: {nullable: true, description: The JSON value that was set.}
+              removed: {type: boolean}
+              total: {type: integer, format: int64, description: What one writer has added to a value that was set meanwhile.}
+              truncated: {type: boolean, description: "It stands for conflicts that are not kept or not listed, or for a version that is not a JSON object."}
+              version: {type: string, description: That of a whole version.}
     Operation:
       type: object
-      description: Needs value, value_base64, patch or delete. Only a batch accepts conditions and patches.
+      description: Needs value, value_base64, patch, add or delete. Only a batch accepts conditions.
       required: [key]
       properties:
         key: {type: string}
         value: {type: string}
         value_base64: {type: string, format: byte}
         delete: {type: boolean}
-        patch: {type: object, description: The top-level members to replace. null removes a member.}
-        ranks: {type: object, description: The ranks of members of patch., additionalProperties: {type: integer, minimum: 0, maximum: 4294967295}}
+        patch: {type: object, additionalProperties: true, description: A JSON merge patch (RFC 7396).}
+        ranks: *ranks
+        add: {type: object, description: The amounts to add to the integers at these JSON Pointers., additionalProperties: {type: integer, format: int64}}
+        replace: {type: array, description: The JSON Pointers of objects of patch that replace the document's whole., items: {type: string}}
+        previous:
+          description: The object, or its text, that was edited into value or patch. Only the leaves that differ are written.
+          oneOf: [{type: object, additionalProperties: true}, {type: string}]
+        overwrite: {type: boolean, description: "In an import, write the value even if the key has it already, or has been patched."}
         if_version: {type: string}
         if_no_versions: {type: boolean}
         if_versions: {type: array, minItems: 1, items: {type: string}}
@@ -796,6 +883,12 @@ components:
             reset: {type: boolean, description: "The gap has every live version, and the keys that it omits are deleted."}
             operations: *changeOperations
             purges: *changePurges
+        - type: object
+          description: A document with its concurrent patches merged, and the version of its winner. It replaces an equal version.
+          required: [merged, operations]
+          properties:
+            merged: {type: boolean, enum: [true]}
+            operations: *changeOperations
     FleetDevice:
       type: object
       required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health, is_blocked, needs_upgrade, condition]
@@ -917,7 +1010,6 @@ components:
         sync_mode: {type: string, enum: [full, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         abandoned_blocks: {type: integer}
-        kept_blocks: {type: integer, description: "Formerly staged blocks that a drop or a snapshot has kept, and that are not known to be merged."}
         lost_blocks: {type: integer, description: A lower bound of the destroyed blocks that no peer in reach had.}
         reissued_blocks: {type: integer}
         index_damaged: {type: boolean}

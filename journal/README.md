@@ -9,6 +9,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [What dots cost a catch-up](dot-costs.md)
 - [The index's tables](storage-layout.md)
 - [Staging whole packs](staging.md)
+- [Carrier blocks](carrier-blocks.md)
+- [The migration to store format 4](migration.md)
 - [Reading a base, and copying values late](value-cache.md)
 - [Scans that skip dead keys](skip-ranges.md)
 - [Local calls](local-calls.md)
@@ -45,6 +47,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Damage and recovery
 
+- [Control files](control-files.md)
 - [Damaged and full disks](damage.md)
 - [Disks that never fill for good](disk-space.md)
 - [The only copy of a write](second-copies.md)
@@ -63,12 +66,15 @@ Each file records one design decision: the problem, the options with their numbe
 - [Liveness: slow links, idle links and dead connections](liveness.md)
 - [Real links](real-links.md)
 - [Proxies and load balancers](proxies.md)
+- [Four stalls in dialling and discovery](dial-stalls.md)
 - [Credentials: handshake size, renewal and revocation](credentials.md)
 
 ## Interfaces
 
 - [The HTTP API and the CLI](http-api.md)
+- [Tickets for HTTP writes](tickets.md)
 - [Documents](documents.md)
+- [Importing files: check first, then save](file-imports.md)
 - [Naming a write on a replica without history](positions.md)
 - [The change feed, key history and revert](change-feed.md)
 - [What a revert knows about times and purges](revert-facts.md)
@@ -77,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Testing and measuring
 
 - [A deterministic simulator](simulator.md)
+- [Running the regression tests in CI, in less time](ci-time.md)
 - [Checking the promises from outside](checker.md)
 - [Auditing the promises](audit.md)
 - [Faults found by use and by reading](review.md)
@@ -85,3 +92,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [How catch-up is benchmarked](benchmark-method.md)
 - [The baseline](baseline.md)
 - [The first release's figures](first-release-figures.md)
+- [Figures of earlier builds, side by side](earlier-figures.md)

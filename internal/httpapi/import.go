@@ -9,6 +9,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 const (
@@ -26,8 +27,16 @@ func (s *Server) handleImport(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	overwrites, err := x.parseBoolean("overwrite")
+	if err != nil {
+		return err
+	}
 	if x.query.Has("wait") {
 		return protocol.Errorf(dagkv.ErrInvalid, "an import does not support wait; follow it with a write that has wait=relay")
+	}
+	start, err := x.parseStart(0) // The buffered input of an import outlasts its client without any stall.
+	if err != nil {
+		return err
 	}
 	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
 	if err = errors.Join(err, rejectConditionalHeaders(x), s.requireReady()); err != nil {
@@ -44,11 +53,11 @@ func (s *Server) handleImport(x *exchange) error {
 		return err
 	}
 
-	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done()}
+	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done(), overwrites: overwrites}
 	go parser.run()
 	// The parser may be blocked on the body, which must not be read after the handler returns.
 	x.afterError = parser.wait
-	savedCount, err := s.node.Import(ctx, parser.yieldOperations, batchSize)
+	savedCount, err := s.node.Import(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize)
 	if err != nil {
 		line := parser.findFirstUnsavedLine(savedCount)
 		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", line, err, savedCount)
@@ -82,6 +91,8 @@ type importParser struct {
 	body     io.Reader
 	canceled <-chan struct{}
 	groups   chan []numberedOperation
+	// overwrites sets Overwrite in each operation.
+	overwrites bool
 
 	// The parsing goroutine owns these until it closes groups.
 	pending    []numberedOperation
@@ -169,6 +180,7 @@ func (p *importParser) parseLines() error {
 		if protocol.IsConditional(operation) {
 			return protocol.Errorf(dagkv.ErrInvalid, "an import does not support conditions; use a batch")
 		}
+		operation.Overwrite = operation.Overwrite || p.overwrites
 		p.pending = append(p.pending, numberedOperation{operation, p.parsedLine})
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {

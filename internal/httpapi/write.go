@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 func (s *Server) handlePut(x *exchange) error {
@@ -100,7 +101,7 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 		return operation, err
 	}
 	// This read only selects one of the tags. The node checks it again under its commit lock.
-	current, err := s.getWithSlot(x.request.Context(), operation.Key)
+	current, err := s.getWithSlot(x.request.Context(), operation.Key, false)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
 	}
@@ -128,6 +129,10 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	if err != nil {
 		return err
 	}
+	start, err := x.parseStart(remotecall.DefaultGracePeriod)
+	if err != nil {
+		return err
+	}
 	if wait != "" {
 		if err := x.admitWait(); err != nil {
 			return err
@@ -151,9 +156,10 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.newCommitContext(x.request.Context())
+	ctx, cancel := x.newCommitContext(remotecall.WithStart(x.request.Context(), start))
 	defer cancel()
 	result, err := s.node.Apply(ctx, operations)
+	x.Header().Set(protocol.TicketHeader, s.node.IssueTicket().String())
 	if err != nil {
 		return err
 	}
