@@ -32,7 +32,7 @@ func (n *Node) Status() Status {
 	run := n.getRun()
 	// In this order, a download that has ended shows its installation.
 	counters, sync := run.getCounters(), run.replica.Status(maxMissingDetails)
-	view, replication := run.replica.GetReplication()
+	view := run.store.View()
 	digest := view.Digest()
 	status := Status{
 		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(run.replica.State().String()),
@@ -56,14 +56,7 @@ func (n *Node) Status() Status {
 	status.Revoked = n.isRevoked(n.credentials.Name)
 	status.SyncMode, status.PacketsPerMinute = n.GetSyncMode(), n.overlay.CountRecentPackets()
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
-	status.ReplicatedBlocks = view.End
-	if len(replication.Unreplicated) > 0 {
-		status.ReplicatedBlocks = replication.Unreplicated[0].First
-	}
-	if status.UnreplicatedBlocks > replication.CountPositions() {
-		status.ReplicatedBlocks = replication.PeerEnd // The oldest of those writes is pruned or unmerged, or its withdrawal is pending.
-	}
-	status.ReplicatedBlocks = view.BlockCount - min(view.BlockCount, view.End-min(view.End, status.ReplicatedBlocks)) // It was a log position.
+	status.ReplicatedBlocks = view.BlockCount - min(view.BlockCount, view.End-view.Replication.ReplicatedEnd)
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering
 	}

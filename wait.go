@@ -84,7 +84,7 @@ type relayWait struct {
 	witness []block.Ref
 }
 
-// waitForRelayCopy ends with the outbox's confirmation, or with the answers to queries by ID or by witness.
+// waitForRelayCopy ends with the journal's confirmation, or with the answers to queries by ID or by witness.
 func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, wait *relayWait) error {
 	errRelayed := errors.New("a query has proven that a relay has saved the block")
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -106,12 +106,9 @@ func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, wait *rela
 		}
 	}
 	var isWitnessAwaited bool
-	err := n.waitForView(ctx, run, func(view *store.View) (isConfirmed bool, err error) {
-		confirmedEnd := view.Replication.RelayEnd
-		if n.credentials.Role == identity.RoleRelay && !run.replica.HasOtherRelay() {
-			confirmedEnd = max(confirmedEnd, view.Replication.PeerEnd)
-		}
-		if isConfirmed, err = n.store.IsInPrefix(wait.id, confirmedEnd); isConfirmed || err != nil || isWitnessAwaited {
+	err := n.waitForView(ctx, run, func(*store.View) (isConfirmed bool, err error) {
+		byRelay := n.credentials.Role != identity.RoleRelay || run.replica.HasOtherRelay()
+		if isConfirmed, err = n.store.IsConfirmed(wait.id, byRelay); isConfirmed || err != nil || isWitnessAwaited {
 			return isConfirmed, err
 		}
 		if len(wait.witness) == 0 {

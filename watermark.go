@@ -59,9 +59,8 @@ func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err erro
 	return isStale, nil
 }
 
-// trackWatermark records the length of the durable log, and the outbox, until run ends. It has no timer while that length stays the same.
+// trackWatermark records the length of the durable log until run ends. It has no timer while that length stays the same.
 func (n *Node) trackWatermark(run *replicaRun) {
-	defer run.store.SaveOutbox()
 	for isFailing := false; ; {
 		view := run.store.View()
 		err := n.watermark.Record(view.End)
@@ -69,7 +68,6 @@ func (n *Node) trackWatermark(run *replicaRun) {
 			n.logger.Warn("a rollback to this state cannot be detected without a peer until the disk recovers", "error", err)
 		}
 		isFailing = err != nil
-		run.store.SaveOutbox()
 		select {
 		case <-run.running.Done():
 			return

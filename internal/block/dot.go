@@ -97,9 +97,6 @@ type Ref struct {
 	Dot Dot
 }
 
-// RequiresHash reports whether r has a writer and the sequence number 0. A query uses that form so that no count can answer it.
-func (r Ref) RequiresHash() bool { return !r.Dot.IsLegacy() && r.Dot.Sequence == 0 }
-
 // HashPrefix returns the part of the hash that the block's versions carry.
 func (id ID) HashPrefix() uint64 { return binary.BigEndian.Uint64(id[:]) }
 

@@ -34,7 +34,6 @@ type Progress struct {
 	PeerNumber, RelayNumber uint64
 	// UnreplicatedCount is the number of blocks above PeerNumber, and UnrelayedCount that above RelayNumber. Both omit carried runs.
 	UnreplicatedCount, UnrelayedCount uint64
-	Loss                              Loss
 }
 
 // GetProgress takes no lock.
@@ -42,7 +41,7 @@ func (j *Journal) GetProgress() *Progress { return j.progress.Load() }
 
 // updateProgress needs mutex.
 func (j *Journal) updateProgress() {
-	progress := &Progress{LastNumber: j.getLastNumber(), Loss: j.loss}
+	progress := &Progress{LastNumber: j.getLastNumber()}
 	if len(j.runs) > 0 {
 		progress.Last = j.runs[len(j.runs)-1].Last
 	}

@@ -19,10 +19,8 @@ import (
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
-
-// DirectoryName is the subdirectory of a data directory that has the segments.
-const DirectoryName = "journal"
 
 // Journal is safe for concurrent use.
 type Journal struct {
@@ -59,7 +57,7 @@ type Journal struct {
 // It fails only for a read error that is not a bad sector, and never for a failed write.
 func Open(fileSystem vfs.FS, dataDirectory string) (_ *Journal, err error) {
 	j := &Journal{
-		fileSystem: fileSystem, directory: fileSystem.PathJoin(dataDirectory, DirectoryName),
+		fileSystem: fileSystem, directory: fileSystem.PathJoin(dataDirectory, layout.JournalDirectoryName),
 		controlDirectory: fileSystem.PathJoin(dataDirectory, control.DirectoryName), confirmations: make(map[string]Confirmation),
 	}
 	if j.recordFile, err = control.Open(fileSystem, j.controlDirectory, recordName, recordSpareBytes); err != nil {
@@ -155,7 +153,7 @@ func (j *Journal) LinkFiles(dataDirectory string) error {
 			return err
 		}
 	}
-	directory := j.fileSystem.PathJoin(dataDirectory, DirectoryName)
+	directory := j.fileSystem.PathJoin(dataDirectory, layout.JournalDirectoryName)
 	err := j.fileSystem.MkdirAll(directory, 0o700)
 	for _, linked := range j.segments {
 		if err == nil && !linked.isUnreadable {

@@ -140,7 +140,7 @@ func TestEachFailedOperationAndPowerLossKeepsTheSyncedBlocks(t *testing.T) {
 						t.Fatalf("failure %d, operation %d: block %s is lost", failedIndex, operationCount, ref.Dot)
 					}
 				}
-				if progress := j.GetProgress(); progress.PeerNumber > uint64(maxConfirmed) || progress.Loss != (Loss{}) {
+				if progress := j.GetProgress(); progress.PeerNumber > uint64(maxConfirmed) || j.GetLoss() != (Loss{}) {
 					t.Fatalf("failure %d, operation %d: the progress is %+v, and peers have %d blocks", failedIndex, operationCount, progress, maxConfirmed)
 				}
 			}

@@ -174,6 +174,18 @@ func (j *Journal) ListMissing(end uint64) (missing []Span) {
 	return missing
 }
 
+// CountStored returns how many blocks of span the journal has, as far as reads have shown.
+func (j *Journal) CountStored(span Span) (count uint64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, stored := range j.listStoredSpans() {
+		if first, last := max(span.First, stored.First), min(span.Last, stored.Last); stored.Writer == span.Writer && first <= last {
+			count, span.First = count+last+1-first, last+1
+		}
+	}
+	return count
+}
+
 // Check reads every segment, and restores each frame from its copy. It returns ErrDamaged if a readable block keeps one copy.
 // ListMissing then has the blocks without any.
 func (j *Journal) Check(ctx context.Context) (err error) {

@@ -219,7 +219,11 @@ func (j *Journal) MarkCarried(writer block.Writer) error {
 }
 
 // GetLoss returns the zero value if there is no loss to acknowledge.
-func (j *Journal) GetLoss() Loss { return j.GetProgress().Loss }
+func (j *Journal) GetLoss() Loss {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.loss
+}
 
 // RecordLoss durably raises each count to that of loss, so that a step which a crash repeats counts once.
 func (j *Journal) RecordLoss(loss Loss) error {

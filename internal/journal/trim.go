@@ -111,4 +111,3 @@ func (j *Journal) listRemovable(end uint64, includesOpen bool) (removable []*seg
 	}
 	return removable, removedEnd
 }
-

@@ -49,14 +49,14 @@ const maxUploadSamples = 32
 // UploadMeter measures the size and age of the local writes that no peer has confirmed.
 type UploadMeter struct{ samples []uploadSample }
 
-// uploadSample is the local writes below the log position end that follow the previous sample.
+// uploadSample is the local writes up to the block number end that follow the previous sample.
 type uploadSample struct {
 	end       uint64
 	byteCount int64
 	since     time.Time
 }
 
-// RecordWrites adds the local writes below the log position end. byteCount may be UnknownByteCount.
+// RecordWrites adds the local writes up to the block number end. byteCount may be UnknownByteCount.
 func (m *UploadMeter) RecordWrites(now time.Time, end uint64, byteCount int64) {
 	if len(m.samples) < maxUploadSamples {
 		m.samples = append(m.samples, uploadSample{end, byteCount, now})
@@ -73,7 +73,7 @@ func addByteCounts(a, b int64) int64 {
 	return a + b
 }
 
-// RecordWithdrawal adds the local writes below the log position end, which RecordConfirmed has dropped, again.
+// RecordWithdrawal adds the local writes up to the block number end, which RecordConfirmed has dropped, again.
 func (m *UploadMeter) RecordWithdrawal(now time.Time, end uint64) {
 	if len(m.samples) == 0 {
 		m.RecordWrites(now, end, UnknownByteCount)
@@ -81,7 +81,7 @@ func (m *UploadMeter) RecordWithdrawal(now time.Time, end uint64) {
 	m.samples[0].end, m.samples[0].byteCount = max(m.samples[0].end, end), UnknownByteCount
 }
 
-// RecordConfirmed drops the writes below the log position end.
+// RecordConfirmed drops the writes up to the block number end.
 func (m *UploadMeter) RecordConfirmed(end uint64) {
 	m.samples = slices.DeleteFunc(m.samples, func(sample uploadSample) bool { return sample.end <= end })
 }

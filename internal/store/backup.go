@@ -44,7 +44,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if errors.Is(err, ErrDamaged) {
 		err = s.checkpointDamage(err)
 	}
-	if err = errors.Join(err, s.checkOrphanFiles()); err != nil {
+	if err = errors.Join(err, s.checkOrphanFiles(), s.checkJournal(ctx)); err != nil {
 		return fmt.Errorf("check the log: %w", err)
 	}
 	return s.index.CheckTables(ctx)
@@ -103,7 +103,7 @@ func (s *Store) StartBackup() (*Backup, error) {
 		}
 		names, err = s.files.List()
 		orphans, listError := s.getOrphanFiles().List()
-		return errors.Join(err, listError, backup.LinkFiles(layout.OrphanDirectoryName, orphans), backup.LinkIndex(s.index))
+		return errors.Join(err, listError, backup.LinkFiles(layout.OrphanDirectoryName, orphans), backup.LinkIndex(s.index), s.journal.LinkFiles(backup.GetLinkDirectory()))
 	})
 	if err == nil {
 		err = errors.Join(backup.LinkFiles(layout.LogDirectoryName, names), s.attachLoss(backup))

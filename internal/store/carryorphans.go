@@ -33,8 +33,8 @@ func (s *Store) listUnmergedEntries() (unmerged []OutboxEntry, err error) {
 	return unmerged, nil
 }
 
-// HasUnmergedWrites reports whether a block of the outbox is neither merged here nor confirmed by a peer.
-func (s *Store) HasUnmergedWrites() (bool, error) {
+// HasUnmergedOutbox reports whether a block of the outbox is neither merged here nor confirmed by a peer.
+func (s *Store) HasUnmergedOutbox() (bool, error) {
 	unmerged, err := s.listUnmergedEntries()
 	return len(unmerged) > 0, err
 }

@@ -63,17 +63,9 @@ func (s *Store) checkpointFrozen() error {
 	}
 	firstSegment, endSegment := table.GetSegments()
 	locations, firstObsolete := table.ListLocations(), endSegment
-	// The copies of an earlier attempt may have taken the room of the index, so this one writes them afterwards.
-	isRetry, err := s.copies.removeAfter(s.state.GetCheckpointEnd())
-	if err != nil {
-		return fmt.Errorf("remove the copy files of an interrupted checkpoint: %w", err)
-	}
 	if mergelog.ShouldRepack(locations, table.GetLogBytes()) && s.hasRoomToRepack(locations) {
 		// Segments with a damaged record are kept as they are, and the record is repaired later.
 		repacked, err := s.log.Repack(firstSegment, locations)
-		if err == nil && !isRetry {
-			err = s.copyRepacked(repacked)
-		}
 		if err == nil {
 			locations, firstObsolete = repacked, firstSegment
 		} else if !errors.Is(err, ErrDamaged) {
@@ -82,11 +74,6 @@ func (s *Store) checkpointFrozen() error {
 	}
 	if err := s.state.WriteCheckpoint(locations, firstObsolete); err != nil {
 		return err
-	}
-	s.saveOutbox()
-	// A failure must not block writes, so maintenance retries it.
-	if s.maintainCopies() != nil {
-		s.background.requestMaintenance()
 	}
 	s.removeSegments(firstObsolete, endSegment)
 	return nil

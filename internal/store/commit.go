@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
@@ -45,6 +46,14 @@ func (s *Store) syncGeneration(generation uint64) error {
 	return s.syncThrough(target)
 }
 
+// makeUnknownOutcome does not wrap cause, which may be one that ErrDiskFull matches.
+func makeUnknownOutcome(cause error) error {
+	if errors.Is(cause, ErrOutcomeUnknown) {
+		return cause
+	}
+	return fmt.Errorf("%w: %s", ErrOutcomeUnknown, strings.TrimPrefix(cause.Error(), ErrStorage.Error()+": "))
+}
+
 func (s *Store) reportFailure(cause error) error {
 	s.MeasureSpace() // Another program may have filled the disk.
 	err := cause
@@ -63,7 +72,12 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	if err := s.prepareLog(); err != nil {
 		return s.reportFailure(err)
 	}
-	repeatedLast := s.repeatLastWrite(record)
+	isJournaled := record.IsLocal && record.Merged != nil && !record.Merged.GetBlockLink(0).Dot.IsLegacy()
+	if isJournaled {
+		if err := s.journal.Reserve(record.Merged.Pack, s.GetSpace().ReserveBytes/preallocationsPerReserve); err != nil {
+			return s.reportFailure(err)
+		}
+	}
 	at, err := s.writer.Write(record, s.syncedOffset.Load())
 	if err != nil {
 		// A write of part of a page reads that page, so a bad sector fails every write at this offset.
@@ -72,9 +86,11 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 			s.closeFailedSegment()
 			_ = s.prepareLog() // The new header excludes the failed record from a replay. The next commit retries a failure.
 		}
-		return s.reportFailure(err)
+		if failure := s.reportFailure(err); !isJournaled || errors.Is(err, mergelog.ErrNotWritten) {
+			return failure
+		}
+		return makeUnknownOutcome(err)
 	}
-	s.repeatedLast = repeatedLast
 	if record.Merged != nil {
 		if !record.IsLocal {
 			s.remoteEnd = at.Positions.End
@@ -90,6 +106,10 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.mergedCount.Add(at.Positions.Len())
 	}
 	s.mutex.Lock()
+	if isJournaled {
+		s.dropConfirmedSpans()
+		s.own.unsynced = append(s.own.unsynced, record.Merged.Pack)
+	}
 	previousHeads := s.frontier.Heads
 	s.state.Apply(record, at, s.frontier.Apply(record))
 	s.writer.Advance(at)
@@ -123,7 +143,9 @@ func (s *Store) makeView(generation uint64) *View {
 		MissingCount:    s.frontier.Staging.CountMissing(),
 		IsSweeping:      s.frontier.Staging.IsSweepDue(),
 		IsRestaging:     s.frontier.Staging.IsRestaging(),
-		Replication:     s.frontier.Replication,
+		Replication:     Replication{Outbox: s.frontier.Replication.Outbox},
+		localSpans:      s.frontier.Local.Spans,
+		headsDigest:     new(headsDigest),
 		History:         s.frontier.History,
 		Fills:           s.frontier.Fills,
 		HasDotless:      s.frontier.HasDotless,
@@ -197,7 +219,11 @@ func (s *Store) Sync() error {
 	s.mutex.RLock()
 	target := s.latest
 	s.mutex.RUnlock()
-	return s.syncThrough(target)
+	err := s.syncThrough(target)
+	if err == nil && s.journal.Sync() != nil {
+		s.background.requestMaintenance() // It retries, and the log has the blocks meanwhile.
+	}
+	return err
 }
 
 // syncThrough returns once target is durable. Concurrent callers share one fsync.
@@ -212,7 +238,7 @@ func (s *Store) syncThrough(target *View) error {
 		return nil
 	}
 	s.mutex.RLock()
-	latest, syncer, err := s.latest, s.writer.GetSyncer(), s.syncError
+	latest, local, syncer, err := s.latest, s.own.unsynced, s.writer.GetSyncer(), s.syncError
 	s.mutex.RUnlock()
 	if err != nil {
 		return err
@@ -228,11 +254,27 @@ func (s *Store) syncThrough(target *View) error {
 	if s.writeError.Swap(nil) != nil {
 		s.options.Logger.Info("writes succeed again")
 	}
-	s.publish(latest)
+	if len(local) > 0 {
+		s.mutex.Lock()
+		s.own.unsynced = slices.Clone(s.own.unsynced[len(local):])
+		s.mutex.Unlock()
+	}
+	s.publish(latest, local...)
 	return nil
 }
 
-func (s *Store) publish(view *View) {
+// publish shows view, whose new local packs are local. The journal numbers those first, since a peer may confirm them at once.
+func (s *Store) publish(view *View, local ...*pack.Pack) {
+	s.publishMutex.Lock()
+	defer s.publishMutex.Unlock()
+	for _, p := range local {
+		s.journal.Add(p)
+	}
+	s.publishLocked(view)
+}
+
+func (s *Store) publishLocked(view *View) {
+	view.Replication = s.makeReplication(view)
 	if previous := s.view.Swap(view); previous != nil {
 		close(previous.superseded)
 	}

@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
@@ -77,7 +79,19 @@ func (s *Store) Scrub(now time.Time) error {
 	if progress == nil {
 		return err
 	}
-	return s.PutSettings(Setting{scrubSetting, progress})
+	if s.scrubber.HasEndedPass() {
+		err = s.checkJournal(context.Background())
+	}
+	return errors.Join(err, s.PutSettings(Setting{scrubSetting, progress}))
+}
+
+// checkJournal restores the journal's damaged blocks from their copies or from the log. Its error matches ErrDamaged if a segment stays damaged.
+func (s *Store) checkJournal(ctx context.Context) error {
+	err := s.journal.Check(ctx)
+	if errors.Is(err, journal.ErrDamaged) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return errors.Join(err, s.refillJournal(SpaceExhausted))
 }
 
 // Verify checks the log and the fills as of the call, and the index against it.
@@ -107,7 +121,7 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 		},
 	})
 	if err == nil && result.ProblemCount == 0 {
-		err = s.verifyRecords(&result)
+		err = s.verifyRecords(ctx, &result)
 	}
 	s.LockPositions() // An installation in progress may have caused some of the problems.
 	defer s.UnlockPositions()
@@ -121,7 +135,7 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 }
 
 // verifyRecords adds the damage in the records that have no log position to result.
-func (s *Store) verifyRecords(result *Verification) error {
+func (s *Store) verifyRecords(ctx context.Context, result *Verification) error {
 	err := s.checkSegments()
 	if errors.Is(err, ErrDamaged) {
 		result.AddProblem(err)
@@ -129,7 +143,7 @@ func (s *Store) verifyRecords(result *Verification) error {
 		err = nil
 	}
 	if err == nil {
-		err = errors.Join(s.checkOrphanFiles(), s.repairCopyFiles())
+		err = errors.Join(s.checkOrphanFiles(), s.checkJournal(ctx))
 	}
 	if errors.Is(err, ErrDamaged) {
 		result.AddProblem(err)

@@ -21,8 +21,7 @@ type derivedDirectories struct{ index, values, copies layout.Directory }
 
 func (s *Store) replaceDamagedDirectories() error {
 	names := []string{layout.ValueDirectoryName, layout.BackupDirectoryName}
-	// Each start creates this file. Without it, the index is of an earlier release or of a backup, which have no hole record.
-	hasStarted, _ := s.directory.Contains(layout.RefutedFileName)
+	hasStarted := !s.migration.isDue.Load()
 	if hasStarted && !s.mayHaveHoles() {
 		names = append(names, layout.IndexDirectoryName)
 	} else if _, _, err := s.OpenRetainedDirectory(layout.IndexDirectoryName, false); err != nil {

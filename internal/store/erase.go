@@ -8,7 +8,7 @@ import (
 )
 
 // Pruning removes a superseded value from the log and the value cache. An erasure removes its other copies: in fills, in staged
-// packs, in copy files and in the tables of the index. See journal/erasure.md.
+// packs, in the journal and in the tables of the index. See journal/erasure.md.
 
 // Erasure is the progress of one. Its zero value is the start.
 type Erasure struct {
@@ -28,10 +28,7 @@ func (s *Store) EndLogFile() (end uint64, err error) {
 // Its End is 0 if all of it is pruned already.
 func (s *Store) ProposePruneBelow(end uint64) (Prefix, error) {
 	view := s.View()
-	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
-		end = min(end, unreplicated[0].First)
-	}
-	if end <= view.GetPrunedEnd() {
+	if end = min(end, view.Replication.ReplicatedEnd); end <= view.GetPrunedEnd() {
 		return Prefix{}, nil
 	}
 	return s.readExactPrefix(end)
@@ -101,9 +98,11 @@ func (s *Store) removeStoredCopies(progress *Erasure) (more bool, err error) {
 	if more, err := s.cleanPruned(); more || err != nil {
 		return more, err
 	}
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	return false, s.maintainCopies()
+	end, err := s.findRemovableEnd(true)
+	if err != nil {
+		return false, err
+	}
+	return false, s.journal.Erase(end)
 }
 
 // MeasureFiles returns the size of the log's files, of the index's tables and of the value cache.

@@ -64,7 +64,7 @@ func (s *Store) maintainLogAndFormat(ctx context.Context) (swept bool, err error
 }
 
 // maintainLog recovers from a failed fsync, checkpoints, sweeps one staged or obsolete filled pack,
-// records damage, and updates the copy files.
+// records damage, and completes the journal.
 func (s *Store) maintainLog() (swept bool, err error) {
 	if err := s.checkpointFrozen(); err != nil {
 		return false, err
@@ -75,14 +75,17 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		}
 		return err
 	})
-	err = errors.Join(err, s.checkpointUncopied(), s.maintainDamage(), s.index.Sync())
+	err = errors.Join(err, s.maintainDamage(), s.index.Sync())
+	if !swept {
+		err = errors.Join(err, s.journal.Sync(), s.refillJournal(SpaceLow))
+	}
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	// A lasting failure must not pace a sweep.
 	if !swept {
 		err = errors.Join(err, s.eraseDiscardedTails())
 	}
-	return swept, errors.Join(err, s.maintainCopies())
+	return swept, err
 }
 
 func (s *Store) startBackground() {

@@ -42,8 +42,8 @@ func Open(options Options) (_ *Store, err error) {
 	if links, err := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName); err == nil {
 		_ = links.Current.RemoveAll() // The links of an interrupted backup only take space.
 	}
-	s.adoptArchivedLoss()
 	if err := s.start(context.Background()); err != nil {
+		s.closeJournal()
 		return nil, s.ExplainFullDisk(err)
 	}
 	return s, nil
@@ -67,7 +67,13 @@ func (s *Store) start(ctx context.Context) error {
 	if !s.options.Manual {
 		defer s.retryFS.EnableDelays(ctx)()
 	}
-	err := errors.Join(s.loadLoss(), s.loadRecordFiles())
+	var err error
+	if s.journal == nil {
+		err = s.openJournal()
+	}
+	if err == nil {
+		err = errors.Join(s.adoptLossFiles(), s.loadRecordFiles())
+	}
 	if err == nil {
 		err = s.replaceDamagedDirectories()
 	}
@@ -80,6 +86,7 @@ func (s *Store) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.completeJournal()
 	if err := s.migrate(ctx); err != nil {
 		s.options.Logger.Error("cannot upgrade the data directory yet; free disk space", "error", err)
 	}
@@ -96,8 +103,7 @@ func (s *Store) isIndexExpected(logNames []string) (bool, error) {
 	if len(logNames) > 0 || s.rebuild.GetPhase() == recovery.PhaseIngest {
 		return len(logNames) > 0, nil
 	}
-	outbox, _, err := s.readOutboxFile()
-	return len(outbox) > 0, err
+	return s.journal.GetProgress().LastNumber > 0, nil
 }
 
 func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
@@ -121,7 +127,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.copies = copyState{files: mergelog.CopyFiles{Directory: derived.copies}}
+	s.copies.files = mergelog.CopyFiles{Directory: derived.copies}
 	s.log = mergelog.NewReader(mergelog.ReaderOptions{
 		Files: s.files, Copies: s.copies.files, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
 		FindLocation: s.findLocation, OnDamage: s.addDamage, Logger: s.options.Logger,

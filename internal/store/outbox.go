@@ -16,7 +16,6 @@ import (
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
-	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // The outbox names, by dot, the blocks of this device that no relay has confirmed. The frontier holds it, so it changes
@@ -40,14 +39,6 @@ func (s *Store) findOwnEntryIn(outbox Outbox, writer block.Writer) (entry Outbox
 	return entry, found, err
 }
 
-// CountSalvagedWrites returns the unconfirmed local writes that replication.CountUnreplicated omits, since they are not merged after a salvage.
-func (s *Store) CountSalvagedWrites(replication *Replication) uint64 {
-	if !s.HasOrphans() {
-		return 0
-	}
-	return replication.CountUnconfirmed() - replication.CountUnreplicated()
-}
-
 // isGivenUp reports whether the block with dot was carried or reported as destroyed, also if outbox has evicted its writer.
 // It joins the error of a failed lookup with *lookupError.
 func (s *Store) isGivenUp(outbox Outbox, dot block.Dot, lookupError *error) bool {
@@ -59,22 +50,6 @@ func (s *Store) isGivenUp(outbox Outbox, dot block.Dot, lookupError *error) bool
 // commitOutbox joins entries with the outbox. The caller holds commitMutex.
 func (s *Store) commitOutbox(entries ...OutboxEntry) error {
 	return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{frontier.Outbox(entries).MakeMutation()}}, nil)
-}
-
-// repeatLastWrite makes record name the last durable local block, unless an earlier record has done so or record has a later
-// block of that writer. It returns the next value of repeatedLast. The caller holds commitMutex.
-func (s *Store) repeatLastWrite(record *mergelog.Record) block.Ref {
-	outbox := s.View().Replication.Outbox
-	if len(outbox) == 0 {
-		return s.repeatedLast
-	}
-	entry := outbox[len(outbox)-1]
-	isContinued := record.IsLocal && record.Merged != nil && record.Merged.GetBlockLink(0).Dot.Writer == entry.GetWriter()
-	if entry.Last == s.repeatedLast || entry.IsConfirmed(false) || isContinued {
-		return s.repeatedLast
-	}
-	record.Mutations = append(record.Mutations, frontier.Outbox{entry}.MakeMutation())
-	return entry.Last
 }
 
 // saveOutbox writes the outbox file, before a checkpoint or a salvage removes the records that it stands for.
@@ -146,36 +121,20 @@ func (s *Store) restoreOutbox() (isUnknown bool, err error) {
 // restoreMissingEntries takes the entries from the outbox file and from lastWriteFile whose unconfirmed blocks the log lacks.
 // A log without its last records has no other trace of them. It then counts as salvaged, since those blocks were visible.
 func (s *Store) restoreMissingEntries(ctx context.Context) error {
-	saved, _, err := s.readOutboxFile()
-	last, lastError := s.readLastWrite()
-	if err = errors.Join(err, lastError, s.loadRefutations()); err != nil {
+	if unmerged, err := s.HasUnmergedWrites(); !unmerged || s.IsRebuilt() {
 		return err
 	}
-	var missing []OutboxEntry
-	for _, entry := range saved.Join(last...) {
-		if entry.GetWriter() == 0 || entry.IsConfirmed(false) {
-			continue
-		}
-		known, _, err := s.FindOwnEntry(entry.GetWriter())
-		if err != nil {
-			return err
-		}
-		if known.Last.Dot.Sequence < entry.Last.Dot.Sequence && !known.IsTruncated {
-			missing = append(missing, entry)
-		}
-	}
-	if len(missing) > 0 && !s.IsRebuilt() {
-		if err = s.rebuild.Require(recovery.PhaseIngest); err == nil {
-			err = s.ingestSalvage(ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err = errors.Join(s.salvageOutbox(missing), s.Sync()); err == nil && len(last) > 0 {
-		s.clearLastWrite()
-	}
-	return err
+	return nil
+}
+
+type copyState struct {
+	files       mergelog.CopyFiles
+	savedOutbox []byte
+}
+
+// ConfirmEntry returns entry for a peer that has its last block.
+func ConfirmEntry(entry OutboxEntry, byRelay bool) OutboxEntry {
+	return entry.Confirm(frontier.Confirmation{Count: entry.Last.Dot.Sequence, End: entry.Positions.End}, byRelay)
 }
 
 // salvageOutbox joins entries of an earlier log with the outbox.

@@ -88,9 +88,9 @@ func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 	}); err != nil {
 		return Prefix{}, err
 	}
-	// The state is one copy, which a rebuild of the index discards. An unreplicated write must keep both of its own.
-	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 && !defect.IsEnabled(defect.PruneUnreplicated) {
-		end = min(end, unreplicated[0].First)
+	// A peer would need the state for a pruned write.
+	if !defect.IsEnabled(defect.PruneUnreplicated) {
+		end = min(end, view.Replication.ReplicatedEnd)
 	}
 	return s.readExactPrefix(min(end, s.state.GetCheckpointEnd()))
 }
@@ -150,9 +150,8 @@ func (s *Store) cleanPruned() (more bool, err error) {
 					if !unstored[ref.Dot.Writer].Covers(ref.Dot) {
 						unstored[ref.Dot.Writer] = causal.NewEntry(ref.Dot, ref.ID.HashPrefix(), unknownPosition)
 					}
-					// The device's own entries stay too, so that it can wait for its writes by CID offline, and verify a count.
-					_, isInOutbox := view.Replication.Outbox.Find(ref.Dot.Writer)
-					if author := source.Blocks[i].Author; !isInOutbox && (len(author) == 0 || string(author) != s.options.Author) {
+					// The device's own entries stay too, so that it can wait for its writes by CID offline.
+					if author := source.Blocks[i].Author; !s.journal.IsOwn(ref.Dot) && (len(author) == 0 || string(author) != s.options.Author) {
 						ids = append(ids, ref.ID)
 					}
 				}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/state"
@@ -12,6 +13,22 @@ import (
 // Repair collects the blocks of one damaged pack.
 type Repair struct {
 	recovery.Repair
+	// own has the needed blocks that the journal has.
+	own map[block.ID]packedBlock
+}
+
+type packedBlock struct {
+	source *pack.Pack
+	index  int
+}
+
+// AddOwnBlocks takes the first needed blocks from the journal, since no peer may have them. It follows AddBlock.
+func (r *Repair) AddOwnBlocks() (err error) {
+	for len(r.Needed) > 0 && r.own[r.Needed[0]].source != nil && err == nil {
+		next := r.own[r.Needed[0]]
+		err = r.AddBlock(next.source, next.index)
+	}
+	return err
 }
 
 // StartRepair returns the repair of a pack of ListDamage. If the pack is readable
@@ -20,7 +37,7 @@ func (s *Store) StartRepair(positions Range) (*Repair, error) {
 	if isDamaged, err := s.recheckDamage(positions); !isDamaged {
 		return nil, err
 	}
-	repair := &Repair{recovery.Repair{Positions: positions}}
+	repair := &Repair{Repair: recovery.Repair{Positions: positions}}
 	// A checkpoint puts the pack's location and the IDs of its blocks in the index.
 	if positions.End > s.state.GetCheckpointEnd() {
 		if err := s.Checkpoint(); err != nil {
@@ -30,13 +47,15 @@ func (s *Store) StartRepair(positions Range) (*Repair, error) {
 	}
 	header, _, err := s.log.ReadUncached(positions.End-1, mergelog.DecodeLinks)
 	if err != nil {
-		repair.Needed, err = s.damage.FindIndexedIDs(s.index, positions, s.state.GetCheckpointEnd())
-		return repair, err
+		if repair.Needed, err = s.damage.FindIndexedIDs(s.index, positions, s.state.GetCheckpointEnd()); err != nil {
+			return nil, err
+		}
+		return repair, s.addJournalBlocks(repair)
 	}
 	for _, hash := range header.Hashes() {
 		repair.Needed = append(repair.Needed, hash.ID())
 	}
-	return repair, nil
+	return repair, s.addJournalBlocks(repair)
 }
 
 func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {

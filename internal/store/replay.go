@@ -60,7 +60,7 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 // install replaces the in-memory state. The caller holds every lock, or is Open.
 func (s *Store) install(loaded *loadedState, generation uint64) {
 	s.frontier, s.writer, s.syncError = loaded.frontier, loaded.Writer, nil
-	s.remoteEnd, s.parents = min(s.remoteEnd, s.frontier.End), nil
+	s.remoteEnd, s.parents, s.own.unsynced = min(s.remoteEnd, s.frontier.End), nil, nil
 	s.latest = s.makeView(generation)
 	s.state.Replace(loaded.active, loaded.frozen, func() { s.publish(s.latest) })
 }
@@ -68,8 +68,6 @@ func (s *Store) install(loaded *loadedState, generation uint64) {
 // sealLog appends a record without blocks, which proves that the durable ones before it are not a torn tail, even if their copies are damaged too.
 func (s *Store) sealLog() {
 	if s.writer.IsOpen() && s.syncError == nil {
-		record := &mergelog.Record{}
-		s.repeatLastWrite(record)
-		_, _ = s.writer.Write(record, s.syncedOffset.Load()) // The log is complete without it.
+		_, _ = s.writer.Write(&mergelog.Record{}, s.syncedOffset.Load()) // The log is complete without it.
 	}
 }

@@ -30,6 +30,8 @@ const (
 	measurementsPerReserve = 64
 	// preallocationsPerReserve limits the zeros that the log writes ahead of its records, which no admission counts.
 	preallocationsPerReserve = 16
+	// localCopyCount is how often a local write is stored: twice in the log and twice in the journal.
+	localCopyCount = 4
 	// deletionCopyDelay spaces the estimates of what the uncopied deletions free.
 	deletionCopyDelay = 10 * time.Second
 	// minCompactionInterval spaces the compactions of a full disk that no estimate of dead bytes justifies.
@@ -233,13 +235,13 @@ func (s *Store) hasRoomToRepack(locations []mergelog.Location) bool {
 	return len(locations) == 0 || space.AvailableBytes >= space.ReserveBytes/4
 }
 
-// requireSpaceFor lets deletions use more of the reserve, since they free space. A record is written twice.
+// requireSpaceFor lets deletions use more of the reserve, since they free space.
 func (s *Store) requireSpaceFor(write *Write, precedingBytes int) error {
 	limit := SpaceExhausted
 	if !slices.ContainsFunc(write.Operations, func(operation Operation) bool { return !operation.Deleted }) {
 		limit = spaceMinimal
 	}
-	byteCount := 2 * int64(precedingBytes+write.countValueBytes())
+	byteCount := localCopyCount * int64(precedingBytes+write.countValueBytes())
 	if s.requireSpace(byteCount, limit) == nil {
 		return nil
 	}

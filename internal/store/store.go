@@ -28,6 +28,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -45,6 +46,8 @@ type Options struct {
 	Author string
 	// IsRelay tells a migration that the writes of this device are on a relay already.
 	IsRelay bool
+	// Journal keeps the local blocks. If it is nil, the store opens and closes the one in Directory.
+	Journal *journal.Journal
 	// Manual starts no goroutines. The caller then calls Sync and Maintain.
 	Manual bool
 	// MemtableEntries limits one memtable, and with it the replay at start-up.
@@ -116,6 +119,7 @@ type Store struct {
 	lock      io.Closer
 	files     mergelog.Files
 	log       *mergelog.Reader
+	journal   *journal.Journal
 	index     *index.DB
 	state     *state.DB
 	// indexDirectory is set before the index opens.
@@ -123,12 +127,13 @@ type Store struct {
 	// valueCache is nil until the index is open.
 	valueCache *valuecache.Cache
 
-	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex, and then the lock of state.
+	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex, the lock of state, and then publishMutex.
 	commitMutex     sync.Mutex
 	checkpointMutex sync.Mutex
 	switchMutex     sync.RWMutex
 	syncMutex       sync.Mutex
 	mutex           sync.RWMutex
+	publishMutex    sync.Mutex
 
 	// These change under both commitMutex and mutex, so either suffices to read them.
 	frontier  *frontier.Frontier
@@ -152,8 +157,6 @@ type Store struct {
 	parents *parentCache
 	// lastLocal is the last block that this run has built, whether or not it was committed.
 	lastLocal block.Link
-	// repeatedLast is the last local block that a later record has named.
-	repeatedLast block.Ref
 	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
 	isSyncImminent bool
 
@@ -204,26 +207,18 @@ type Store struct {
 	// inheritedOutbox is that of the store whose Rebuild has opened this one.
 	inheritedOutbox Outbox
 	copies          copyState
-	hasCopyFiles    atomic.Bool
-	// migratedPeerEnd is the last Replication.PeerEnd for which MigrateConfirmation has found no entry to add.
-	migratedPeerEnd atomic.Uint64
-	// hasCheckedReplay says that checkpointUncopied has succeeded.
-	hasCheckedReplay atomic.Bool
-	damage           recovery.DamageSet
-	scrubber         recovery.Scrubber
-	holeRereads      recovery.RereadSchedule
-	space            spaceState
-	loss             lossReport
+	damage          recovery.DamageSet
+	scrubber        recovery.Scrubber
+	holeRereads     recovery.RereadSchedule
+	space           spaceState
 	// carryMutex is taken before commitMutex.
 	carryMutex sync.Mutex
 
-	migration      migrationState
-	carriedWriters carriedWriters
-	writes         writeQueue
-	lastWrite      lastWriteFile
-	refuted        refutedFile
-	verification   verificationCache
-	background     background
+	migration    migrationState
+	writes       writeQueue
+	own          ownBlocks
+	verification verificationCache
+	background   background
 }
 
 // SetMergeHook installs hook for all later merges.
@@ -261,7 +256,11 @@ func (s *Store) WriteError() error {
 }
 
 // Close makes all commits durable and releases the directory.
-func (s *Store) Close() error { return errors.Join(s.closeFiles(), s.lock.Close()) }
+func (s *Store) Close() error {
+	err := s.closeFiles()
+	s.closeJournal()
+	return errors.Join(err, s.lock.Close())
+}
 
 func (s *Store) closeFiles() error {
 	if s.hasClosedFiles {
@@ -273,7 +272,6 @@ func (s *Store) closeFiles() error {
 	s.saveIndexDamage()
 	err := errors.Join(s.Sync(), s.refreshStagedCopy(false))
 	s.sealLog()
-	s.lastWrite.close()
 	s.valueCache.Close()
 	return errors.Join(err, s.state.CloseScanners(), s.writer.Close(), s.index.Close())
 }

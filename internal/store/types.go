@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/archive"
@@ -42,14 +43,10 @@ type (
 	History = frontier.History
 	// ContextEntry counts the merged blocks of one writer.
 	ContextEntry = causal.Entry
-	// Replication says how far peers have confirmed local writes.
-	Replication = frontier.Replication
 	// Outbox names the blocks of this device that no relay has confirmed.
 	Outbox = frontier.Outbox
 	// OutboxEntry describes the blocks that this device has written under one writer.
 	OutboxEntry = frontier.OutboxEntry
-	// Confirmation is the blocks of an OutboxEntry that one peer holds.
-	Confirmation = frontier.Confirmation
 	// MissingBlock is a parent of a staged block that is not stored.
 	MissingBlock = staging.MissingBlock
 	// Verification is the result of Verify.
@@ -85,6 +82,8 @@ var (
 	ErrPruned           = mergelog.ErrPruned
 	ErrNotEmpty         = archive.ErrNotEmpty
 	ErrOutOfDescriptors = recovery.ErrOutOfDescriptors
+	// ErrOutcomeUnknown is a failed write that may have been saved.
+	ErrOutcomeUnknown = fmt.Errorf("%w: the write may have been saved", ErrStorage)
 	// ErrForeignDataset is a block that belongs to another dataset.
 	ErrForeignDataset = errors.New("block belongs to another dataset")
 	// ErrConditionFailed is a write whose condition does not hold.

@@ -22,7 +22,8 @@ type View struct {
 	Genesis      block.Hash
 	StagedCount  uint64
 	MissingCount int
-	Replication  Replication
+	// Replication is set only in a published view.
+	Replication Replication
 	History
 	Fills frontier.Fills
 	// HasDotless is that of the frontier.
@@ -48,6 +49,12 @@ type View struct {
 	sequence   uint64
 	logOffset  int64
 	superseded chan struct{}
+	localSpans []frontier.LocalSpan
+	// headsDigest is shared with the views that differ only in Replication.
+	*headsDigest
+}
+
+type headsDigest struct {
 	digestOnce sync.Once
 	digest     block.ID
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
+// maxQueriedHeads keeps a query small on a short connection.
+const maxQueriedHeads = 128
+
 // CopyCheck proves that a connected peer has merged every block that this replica had at NewCopyCheck, whoever wrote it, and needs none of them again.
 // It uses no saved confirmation, since the peer that gave one may have been wiped, restored or revoked since.
 type CopyCheck struct {

@@ -12,9 +12,7 @@ import (
 
 // countState is the peer's side of confirming writes. It announces how many of the author's blocks are merged and durable here.
 type countState struct {
-	outbox wire.Outbox
-	// awaited is the author's open query by hash, or nil.
-	awaited *wire.Query
+	request wire.CountRequest
 	// isReadDue asks Next to read the index. It last did so at readAt, when the durable log ended at readEnd.
 	isReadDue bool
 	readAt    time.Time
@@ -28,23 +26,15 @@ type countState struct {
 	sentRelay string
 }
 
-func (s *Session) handleOutbox(m *wire.Outbox) {
-	s.counts.outbox, s.counts.sent, s.counts.deliveredEnd = *m, nil, s.replica.store.LatestEnd()
+func (s *Session) handleCountRequest(m *wire.CountRequest) {
+	s.counts.request, s.counts.sent, s.counts.deliveredEnd = *m, nil, s.replica.store.LatestEnd()
 	s.sendOtherRelay()
-	s.requestCountRead()
-}
-
-// awaitMerge takes the author's query by hash, and the mutex.
-func (s *Session) awaitMerge(query *wire.Query) {
-	s.replica.mutex.Lock()
-	defer s.replica.mutex.Unlock()
-	s.counts.awaited = query
 	s.requestCountRead()
 }
 
 // recordDelivery precedes the commit of blocks that the peer has sent.
 func (s *Session) recordDelivery(merged *store.LogPack) {
-	if s.counts.outbox.IsUrgent || s.counts.awaited != nil {
+	if s.counts.request.IsUrgent {
 		s.counts.deliveredEnd = merged.Range().End
 	}
 }
@@ -58,11 +48,11 @@ func (s *Session) requestCountRead() {
 func (s *Session) announceCounts(now time.Time, view *store.View) {
 	c := &s.counts
 	s.sendOtherRelay()
-	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.outbox.Writers) == 0 && c.awaited == nil {
+	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.request.Writers) == 0 {
 		return
 	}
 	hasMerged := view.End > c.readEnd
-	if hasMerged && c.deliveredEnd > c.readEnd || (hasMerged || c.awaited != nil) && now.Sub(c.readAt) >= announceInterval {
+	if hasMerged && c.deliveredEnd > c.readEnd || hasMerged && now.Sub(c.readAt) >= announceInterval {
 		s.requestCountRead()
 	}
 }
@@ -71,7 +61,7 @@ func (s *Session) announceCounts(now time.Time, view *store.View) {
 func (s *Session) readCounts(now time.Time) {
 	r, c := s.replica, &s.counts
 	r.mutex.Lock()
-	isDue, writers, awaited := c.isReadDue, c.outbox.Writers, c.awaited
+	isDue, writers := c.isReadDue, c.request.Writers
 	c.isReadDue = false
 	r.mutex.Unlock()
 	if !isDue {
@@ -86,32 +76,12 @@ func (s *Session) readCounts(now time.Time) {
 			entries = append(entries, entry)
 		}
 	}
-	isMerged := awaited != nil && r.hasQueriedBlock(awaited)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isMerged && c.awaited == awaited {
-		c.awaited = nil
-		s.queue(&wire.Answer{RequestID: awaited.RequestID, Bits: slices.Repeat([]bool{true}, len(awaited.Refs))})
-	}
 	if c.readAt, c.readEnd, c.pending = now, readEnd, entries; readEnd == 0 {
 		c.deliveredEnd = 0
 	}
 	s.announceCounts(now, r.store.View())
-}
-
-// hasQueriedBlock reports whether the first block of query is merged. The others, if any, are heads above it.
-func (r *Replica) hasQueriedBlock(query *wire.Query) bool {
-	refs := query.Refs
-	if len(refs) == 0 {
-		return true
-	}
-	if refs[0].RequiresHash() {
-		// isMerged would accept an ID that handlePruned has recorded because a count covers its dot.
-		_, isKnownByHash, _ := r.store.FindPosition(refs[0].ID) // The query stays open after a failure.
-		return isKnownByHash
-	}
-	view := r.store.View()
-	return r.isMerged(refs[0]) || len(refs) > 1 && r.areMerged(refs[1:]) || query.Digest == view.Digest()
 }
 
 func (s *Session) sendPendingCounts(view *store.View) {

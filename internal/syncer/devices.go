@@ -251,7 +251,7 @@ func (r *Replica) observeDevices(now time.Time) uint64 {
 	r.raiseOwnMark()
 	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
 		Version: r.config.Release, OwnHealth: r.devices.health, LastContact: now,
-		SharedCount: view.BlockCount, LagBlocks: lagBlocks, UnreplicatedBlocks: r.countUnreplicatedWrites(view),
+		SharedCount: view.BlockCount, LagBlocks: lagBlocks, UnreplicatedBlocks: view.Replication.UnreplicatedCount,
 		Position: readiness.MakePosition(r.config.RunID, r.readiness.machine.GetCurrent(), view.BlockCount),
 	}, false)
 	for _, s := range r.sessions {

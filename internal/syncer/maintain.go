@@ -14,8 +14,8 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.releaseIdlePins(now)
 	r.maintainVerificationRecord(now)
 	r.maintainRetainedIndexes(ctx, now)
-	if err := r.withdrawVoidConfirmations(now); err != nil {
-		r.logger.Debug("cannot withdraw a confirmation yet", "error", err)
+	if err := r.maintainJournal(now); err != nil {
+		r.logger.Debug("cannot update the journal yet", "error", err)
 	}
 	hasDiskWork := r.maintainDisk(now)
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork

@@ -31,14 +31,14 @@ type offerState struct {
 
 func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
-	replication := r.applyRefutations(view)
+	replication := &view.Replication
 	a := wire.Announce{
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.BlockCount, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 		IsFull: r.space.isAnnounced, StateDigest: s.getAnnouncedStateDigest(view), LeadsToRelay: s.leadsToRelay(),
 		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now),
 	}
-	a.IsProvisional, a.SalvagedBlocks = r.readiness.machine.IsProvisional(), r.store.CountSalvagedWrites(replication)
+	a.IsProvisional, a.SalvagedBlocks = r.readiness.machine.IsProvisional(), replication.UnmergedCount
 	if s.peer.IsRelay {
 		a.OwnHealth = r.devices.health
 	}
@@ -55,7 +55,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 			a.Heads = append(a.Heads, head.Ref())
 		}
 	}
-	a.Confirmed = listConfirmedCounts(replication.Outbox)
+	a.Confirmed = r.listConfirmedCounts(replication)
 	s.offer.sent, s.offer.sentAt = a, now
 	s.edge.RecordUpdate(now)
 	s.queue(&a)

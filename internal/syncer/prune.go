@@ -68,7 +68,7 @@ func (r *Replica) maintainLog() (more bool, err error) {
 }
 
 func (r *Replica) prune(prefix store.Prefix) (more bool, err error) {
-	if prefix.End > max(r.findPrunableEnd(), r.store.View().GetPrunedEnd()) && !defect.IsEnabled(defect.PruneUnreplicated) {
+	if prefix.End > max(r.store.View().Replication.ReplicatedEnd, r.store.View().GetPrunedEnd()) && !defect.IsEnabled(defect.PruneUnreplicated) {
 		return false, errPrefixUnreplicated
 	}
 	more, err = r.store.Prune(prefix)
@@ -105,7 +105,7 @@ func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, bud
 
 // proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.
 func (r *Replica) proposeForSpace(minBytes int64) (store.Prefix, error) {
-	return r.store.ProposeOldestFiles(r.findPrunableEnd(), minBytes)
+	return r.store.ProposeOldestFiles(r.store.View().Replication.ReplicatedEnd, minBytes)
 }
 
 // askAboutPruning asks a relay whether it has the proposed prefix. A tablet upstream forwards the question.

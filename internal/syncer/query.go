@@ -31,9 +31,6 @@ type answerHandler func(now time.Time, answer *wire.Answer) error
 // sendQuery gives query a request ID. The result is valid until the mutex is released.
 func (s *Session) sendQuery(query *wire.Query, onAnswer answerHandler) *openQuery {
 	t := &s.queries
-	if query.Wait {
-		t.open = slices.DeleteFunc(t.open, func(other openQuery) bool { return other.Wait && other.Predicate == query.Predicate })
-	}
 	if config := &s.replica.config; config.IsRelay && query.Predicate == wire.PredicateOnRelay {
 		query.Origin = config.Name
 	}
@@ -53,14 +50,10 @@ func (r *Replica) makeLockedHandler(handle func(now time.Time, answer *wire.Answ
 	}
 }
 
-// takeHandler returns nil for the answer to a waiting query that has been replaced since.
 func (t *queryTable) takeHandler(answer *wire.Answer) (answerHandler, error) {
 	index := slices.IndexFunc(t.open, func(query openQuery) bool { return query.RequestID == answer.RequestID })
 	if index < 0 {
-		if answer.RequestID > t.lastRequestID {
-			return nil, fmt.Errorf("peer answered query %d, which was not sent", answer.RequestID)
-		}
-		return nil, nil //nolint:nilnil // See the comment.
+		return nil, fmt.Errorf("peer answered query %d, which is not open", answer.RequestID)
 	}
 	query, expectedCount := t.open[index], len(t.open[index].Refs)
 	if answer.IsRefused {
@@ -95,10 +88,6 @@ func (s *Session) handleAnswer(now time.Time, answer *wire.Answer) error {
 // handleQuery runs without Replica.mutex, since a query may need a lookup for each of 1,024 blocks.
 func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 	switch r := s.replica; {
-	case query.Wait && query.Predicate == wire.PredicateMerged:
-		s.awaitMerge(query)
-	case query.Wait:
-		s.queueUnlocked(query.Refuse())
 	case query.Predicate == wire.PredicateStored:
 		return s.answerDiscovery(now, query)
 	case query.Predicate == wire.PredicateClaim:

@@ -51,7 +51,7 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 		return false
 	}
 	r.mutex.Lock()
-	isUploadStalled := r.uploadStall.observe(r.getLastEventTime(), view.Replication.PeerEnd)
+	isUploadStalled := r.uploadStall.observe(r.getLastEventTime(), view.Replication.PeerNumber)
 	r.mutex.Unlock()
 	return r.store.HasRoomAfterRebuild(isUploadStalled)
 }

@@ -123,7 +123,7 @@ func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {
 
 func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	o := &r.orphans
-	hasUnmerged, err := r.store.HasUnmergedWrites()
+	hasUnmerged, err := r.store.HasUnmergedOutbox()
 	// Orphans that are only staged wait for a block. Once that is lost, the local ones are carried.
 	isSettled := !o.hasStaged && !o.hasIngested && !hasUnmerged && err == nil
 	if isSettled {

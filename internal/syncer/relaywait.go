@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// The outbox ends most waits for a relay. Queries end the others: the relay is behind tablets, or the outbox has
-// nothing left to confirm, as after a rebuild. Their answers are not saved, so a refusal costs one second.
+// Counts end most waits for a relay. Queries end the others: the relay is behind tablets, or the journal
+// does not list the block. Their answers are not saved, so a refusal costs one second.
 
 // relayQueryState has the counters that choose among sessions in turn. Replica.mutex guards it.
 type relayQueryState struct{ directCount, forwardedCount int }
@@ -21,7 +20,7 @@ func (r *Replica) isSoleRelay() bool {
 	return r.config.IsRelay && !hasOtherRelay
 }
 
-// sendOtherRelay corrects a relay that regards itself as the only one, which its urgent outbox shows. It precedes this tablet's counts.
+// sendOtherRelay corrects a relay that regards itself as the only one, which its urgent request for counts shows. It precedes this tablet's counts.
 func (s *Session) sendOtherRelay() {
 	if r := s.replica; !r.config.IsRelay && s.peer.IsRelay && s.counts.outbox.IsUrgent {
 		names := slices.DeleteFunc(r.devices.table.ListRelays(), func(name string) bool { return name == s.peer.Name })
@@ -49,18 +48,12 @@ func (r *Replica) queryDistantRelay() {
 			s.sendRelayQuery(&wire.Query{Predicate: wire.PredicateOnRelay, Refs: refs, HopLimit: wire.MaxRouteLength})
 		}
 	}
-	// The outbox checks more than a query can, such as a count that exceeds this device's, so it comes first.
-	outbox := r.store.View().Replication.Outbox
-	refs = r.listRelayWaits(func(ref block.Ref) bool { return !isPendingInOutbox(outbox, ref, !isSoleRelay) })
+	// A count checks more than a query can, such as a clone's block with the same dot, so it comes first.
+	refs = r.listRelayWaits(func(ref block.Ref) bool { return !r.store.GetJournal().IsOwn(ref.Dot) })
 	if len(refs) > 0 && len(direct) > 0 {
 		r.relayQueries.directCount++
 		direct[r.relayQueries.directCount%len(direct)].sendRelayQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs})
 	}
-}
-
-func isPendingInOutbox(outbox store.Outbox, ref block.Ref, byRelay bool) bool {
-	entry, _ := outbox.Find(ref.Dot.Writer)
-	return entry.GetConfirmation(byRelay).Count < ref.Dot.Sequence && ref.Dot.Sequence <= entry.Last.Dot.Sequence
 }
 
 // listRelayWaits returns the oldest selected blocks that wait for a relay.

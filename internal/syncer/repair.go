@@ -106,6 +106,7 @@ func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 	for reply.blocks != nil && addedCount < reply.blocks.Len() && c.current.AddBlock(reply.blocks, addedCount) == nil {
 		addedCount++
 	}
+	_ = c.current.AddOwnBlocks() // A peer is asked for a block that fails.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	reply.sender.repair.hasRefused = addedCount == 0

@@ -35,11 +35,11 @@ type lastUpload struct {
 // recordUpload precedes each step of the peer's fetch. A standby that still follows is sent no new block.
 func (s *Session) recordUpload(phase transfer.Phase) {
 	r := s.replica
-	upload, outbox := &r.carryover.lastUpload, r.store.View().Replication.Outbox
+	upload, last := &r.carryover.lastUpload, r.store.View().Replication.Last.Dot
 	switch {
-	case r.config.IsRelay || !s.peer.IsRelay || len(outbox) == 0:
+	case r.config.IsRelay || !s.peer.IsRelay || last.IsLegacy():
 	case phase != transfer.PhaseFollowing || s.edge.GetRelation() != RelationStandby:
-		*upload = lastUpload{s.peer.Name, outbox[len(outbox)-1].Last.Dot, s.getLastReceived()}
+		*upload = lastUpload{s.peer.Name, last, s.getLastReceived()}
 	case upload.peerName == s.peer.Name:
 		upload.activeAt = s.getLastReceived()
 	}

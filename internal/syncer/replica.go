@@ -119,11 +119,6 @@ type Replica struct {
 	uploadStall                       uploadStall
 	maintenanceRequests, tickRequests chan struct{}
 
-	// lastEvictionOutbox is the outbox at the last success of saveEvictedWriters. It belongs to Maintain.
-	lastEvictionOutbox store.Outbox
-	// refutationFileMutex guards the store's saved refutations. It is taken before mutex.
-	refutationFileMutex sync.Mutex
-
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
 	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the
 	// replica is not ready or awaits a block that a peer could not send.
@@ -211,7 +206,6 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
-	r.upload.refutations = loadRefutations(r.store)
 	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a salvage are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
 	r.saveRecord(now)
@@ -313,7 +307,7 @@ func (r *Replica) tickSessions(now time.Time) (next time.Time, isCheckDue bool) 
 	}
 	r.abortStaleSessions(view)
 	for _, s := range r.sessions {
-		s.requestConfirmation(now, view)
+		s.requestConfirmation(now)
 		s.announceCounts(now, view)
 	}
 	return next, isCheckDue

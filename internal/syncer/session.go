@@ -123,7 +123,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.askAboutHoles()
 	s.queueEdgeMessages()
 	s.sendAnnouncement(now)
-	s.requestConfirmation(now, r.store.View())
+	s.requestConfirmation(now)
 	r.requestSchedule(now)
 	return s
 }
@@ -204,7 +204,6 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool, err error) {
 	s.answerReadQueries()
 	s.readCounts(now)
-	s.sendHashQuery()
 	s.sender.AnswerValueRequest()
 	if !s.sender.IsSending() {
 		s.answerRepairRequest()
@@ -310,8 +309,8 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 			s.recordHello()
 			s.replica.resumeFill(now)
 		}
-	case *wire.Outbox:
-		s.handleOutbox(m)
+	case *wire.CountRequest:
+		s.handleCountRequest(m)
 	case *wire.Route:
 		s.edge.HandleRoute(now, m)
 		return true, nil

@@ -42,11 +42,6 @@ func (r *Replica) listUnidentified() (refs []block.Ref) {
 			}
 		}
 	}
-	for _, s := range r.sessions {
-		if query := s.counts.awaited; query != nil {
-			addRefs(query.Refs...)
-		}
-	}
 	addRefs(r.listTargetHeads(maxAwaitedBlocks)...)
 	for _, waiter := range r.waiters {
 		addRefs(waiter.ref)

@@ -344,9 +344,9 @@ func TestPendingWithdrawalRepeatsNoCountRequests(t *testing.T) {
 	network.maintainFor(5 * time.Second)
 	tabletEnd := network.connect(tablet, second).peer
 	network.maintainFor(5 * time.Second)
-	initialCount := tabletEnd.countSent(&wire.Outbox{})
+	initialCount := tabletEnd.countSent(&wire.CountRequest{})
 	network.maintainFor(confirmationRetryDelay)
-	if requestCount := tabletEnd.countSent(&wire.Outbox{}) - initialCount; requestCount > 1 {
+	if requestCount := tabletEnd.countSent(&wire.CountRequest{}) - initialCount; requestCount > 1 {
 		t.Fatalf("the tablet has sent %d count requests within confirmationRetryDelay, expected at most 1", requestCount)
 	}
 	tablet.requireUnreplicated(0)

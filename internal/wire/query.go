@@ -38,12 +38,8 @@ type Query struct {
 	RequestID uint64
 	Predicate Predicate
 	Refs      []block.Ref
-	// Wait defers the one Answer until Predicate holds. The next query that waits for the same Predicate replaces an unanswered one.
-	Wait bool
 	// HopLimit is how many more times the query may be forwarded upstream.
 	HopLimit uint64
-	// Digest, if set, stands for heads above the first of Refs that are too many to list.
-	Digest block.ID
 	// Origin is the name of the relay that has asked PredicateOnRelay, if it was a relay.
 	Origin string
 }
@@ -53,9 +49,7 @@ func (m *Query) listFields() []field {
 		{1, "request", makeUint(&m.RequestID)},
 		{2, "predicate", makeUint(&m.Predicate)},
 		{3, "refs", makeRefs(&m.Refs, MaxQueryCount)},
-		{4, "wait", makeBool(&m.Wait)},
 		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
-		{6, "digest", makeID(&m.Digest)},
 		{7, "origin", makeText(&m.Origin)},
 	}
 }

@@ -83,7 +83,7 @@ func (m *Announce) listFields() []field {
 		{2, "state", makeBoundedUint(&m.State, readiness.StateReady)},
 		{3, "end", makeUint(&m.End)},
 		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
-		{30, "confirmed", makeStructs(&m.Confirmed, MaxOutboxWriters)},
+		{30, "confirmed", makeStructs(&m.Confirmed, MaxCountedWriters)},
 		{31, "salvaged", makeUint(&m.SalvagedBlocks)},
 		{5, "head-count", makeUint(&m.HeadCount)},
 		{6, "heads", makeRefs(&m.Heads, MaxAnnouncedHeads)},

@@ -56,7 +56,7 @@ var messageTypes = [256]Message{
 	41: new(Devices),
 	42: new(DeviceSummary),
 	43: new(OtherRelay),
-	44: new(Outbox),
+	44: new(CountRequest),
 	45: new(Counts),
 	47: new(SourceRelays),
 	49: new(Tablets),

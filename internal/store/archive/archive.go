@@ -9,6 +9,7 @@ import (
 	"io"
 	"regexp"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
@@ -18,8 +19,11 @@ const (
 )
 
 var (
-	archivedDirectories = []string{layout.IndexDirectoryName, layout.LogDirectoryName, layout.OrphanDirectoryName, layout.NetworkDirectoryName}
-	archivedFileName    = regexp.MustCompile(`^[0-9A-Za-z][-.0-9A-Za-z]{0,99}$`)
+	archivedDirectories = []string{
+		layout.IndexDirectoryName, layout.LogDirectoryName, layout.OrphanDirectoryName, layout.NetworkDirectoryName,
+		layout.JournalDirectoryName, control.DirectoryName,
+	}
+	archivedFileName = regexp.MustCompile(`^[0-9A-Za-z][-.0-9A-Za-z]{0,99}$`)
 )
 
 // teeEntry adds an entry to digest as its content is read.

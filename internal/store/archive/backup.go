@@ -52,6 +52,9 @@ func (b *Backup) LinkFiles(directoryName string, names []string) error {
 	return err
 }
 
+// GetLinkDirectory returns the directory whose subdirectories are archived.
+func (b *Backup) GetLinkDirectory() string { return b.links.Path }
+
 // LinkIndex adds the files of the index.
 func (b *Backup) LinkIndex(indexDB *index.DB) error {
 	return indexDB.Link(b.links.Join(layout.IndexDirectoryName))

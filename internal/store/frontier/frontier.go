@@ -31,6 +31,7 @@ type Frontier struct {
 	// Heads are in log order. The slice is replaced, never modified, since views share it.
 	Heads       []Head
 	Replication Replication
+	Local       Local
 	History
 	Fills Fills
 	// HasDotless says that the dataset has blocks with the zero dot, and that no verification with a relay has followed the first hole.
@@ -129,6 +130,9 @@ func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
 	}
 	f.Heads, f.End = heads, merged.Range().End
 	f.Replication.applyMerge(merged, isLocal)
+	if isLocal && !merged.GetBlockLink(0).Dot.IsLegacy() {
+		f.Local.applyMerge(merged)
+	}
 }
 
 // ApplyMutation mirrors the index keys that the frontier holds in memory.
@@ -171,7 +175,7 @@ func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
 	buffer = append(appendHeadDots(buffer, f.Heads), 0, 0) // Formats 2 and 3 have a count and a list of blocks here.
-	return f.Replication.Outbox.appendEntries(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd))
+	return f.Local.append(f.Replication.Outbox.appendEntries(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd)))
 }
 
 // Load returns the frontier of a result of AppendCheckpoint, which is nil for an empty store, and of the keys in indexDB.
@@ -216,6 +220,9 @@ func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	readHeadDots(reader, f.Heads)
 	_, _ = reader.Uint(), readRefs(reader)
 	if reader.Len() > 0 { // Version 2 ends here.
-		f.Replication.PeerEnd, f.Replication.RelayEnd, f.Replication.Outbox = reader.Uint(), reader.Uint(), ReadOutbox(reader)
+		f.Replication.PeerEnd, f.Replication.RelayEnd, f.Replication.Outbox = reader.Uint(), reader.Uint(), readEntries(reader)
+	}
+	if reader.Len() > 0 { // Version 3 ends here.
+		f.Local = readLocal(reader)
 	}
 }

@@ -143,7 +143,13 @@ func (o Outbox) appendEntries(buffer []byte) []byte {
 }
 
 // ReadOutbox reads what Outbox.Append wrote, up to the end of reader.
-func ReadOutbox(reader *codec.Reader) (outbox Outbox) {
+func ReadOutbox(reader *codec.Reader) Outbox {
+	outbox := readEntries(reader)
+	outbox.readHolders(reader)
+	return outbox
+}
+
+func readEntries(reader *codec.Reader) (outbox Outbox) {
 	for range reader.Count(reader.Len()) {
 		var e OutboxEntry
 		reader.Fill(e.Last.ID[:])
@@ -153,7 +159,6 @@ func ReadOutbox(reader *codec.Reader) (outbox Outbox) {
 		e.Peer, e.Relay = Confirmation{Count: reader.Uint(), End: reader.Uint()}, Confirmation{Count: reader.Uint(), End: reader.Uint()}
 		outbox = append(outbox, e)
 	}
-	outbox.readHolders(reader)
 	return outbox
 }
 

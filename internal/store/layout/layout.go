@@ -23,10 +23,9 @@ const (
 	HolesFileName        = "HOLES"
 	RollbackFileName     = "ROLLBACK"
 	OutboxFileName       = "OUTBOX"
-	LastWriteFileName    = "LASTWRITE"
-	RefutedFileName      = "REFUTED"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
+	JournalDirectoryName = "journal"
 	OrphanDirectoryName  = "orphans"
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
@@ -42,9 +41,6 @@ const (
 	NetworkDirectoryName = "network"
 )
 
-// RefutedMarkerFileName is an empty file in a store's directory. It says that a start has allocated RefutedFileName.
-const RefutedMarkerFileName = "REFUTED.allocated"
-
 // HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
 const HoleHeadsFileName = "HEADS"
 
@@ -55,7 +51,7 @@ const ReleasedFileName = "RELEASED"
 func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
-		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName,
+		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, JournalDirectoryName,
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 var (
 	// ErrStorage is a failed write or fsync. Nothing acknowledged is lost, and a later write may succeed.
 	ErrStorage = errors.New("storage failure")
+	// ErrNotWritten marks a failure of Writer.Write after which no replay finds the record.
+	ErrNotWritten = errors.New("the record is not written")
 	// ErrDamaged is stored data that fails its checksum or cannot be read.
 	ErrDamaged = errors.New("stored data is damaged")
 	// ErrPruned is a read of history that this replica no longer holds.

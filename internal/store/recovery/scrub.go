@@ -35,6 +35,9 @@ type Scrubber struct {
 // IsStarted reports whether Start has been called.
 func (c *Scrubber) IsStarted() bool { return !c.lastStep.IsZero() }
 
+// HasEndedPass reports whether the last Step that has returned progress was the last of its pass.
+func (c *Scrubber) HasEndedPass() bool { return c.cursor == 0 }
+
 // Start resumes from progress, which is nil or a result of Step, for a log of length end.
 func (c *Scrubber) Start(progress []byte, end uint64, now time.Time) {
 	reader := codec.NewReader(progress)

@@ -31,7 +31,7 @@ var lengthLimits = map[string]int{
 	"pack.StreamEncoder.newest":         2048,
 	"pack.StreamEncoder.older":          2048,
 	"pack.window.links":                 2048,
-	"frontier.Replication.Unreplicated": 4096,
+	"frontier.Local.Spans": 4096,
 	"transfer.packCache.entries":        2048,
 	"wire.Query.Refs":                   1024,
 	"pack.dotEncoder.lastSequences":     maxStreamWriters,

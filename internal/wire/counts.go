@@ -6,25 +6,25 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// MaxOutboxWriters limits the writers of an Outbox and of Counts.
-const MaxOutboxWriters = 16
+// MaxCountedWriters limits the writers of a CountRequest and of Counts.
+const MaxCountedWriters = 16
 
-// Outbox names writers of the sender. The receiver announces their Counts at once, and then whenever they change.
-type Outbox struct {
+// CountRequest names writers of the sender. The receiver announces their Counts at once, and then whenever they change.
+type CountRequest struct {
 	Writers []block.Writer
 	// IsUrgent asks for each change without a delay. Otherwise the receiver announces at most once a second.
 	IsUrgent bool
 }
 
-func (m *Outbox) listFields() []field {
-	return []field{{1, "writers", makeList(&m.Writers, MaxOutboxWriters, makeUint[block.Writer])}, {2, "urgent", makeBool(&m.IsUrgent)}}
+func (m *CountRequest) listFields() []field {
+	return []field{{1, "writers", makeList(&m.Writers, MaxCountedWriters, makeUint[block.Writer])}, {2, "urgent", makeBool(&m.IsUrgent)}}
 }
 
-// Counts announces how many blocks of the writers of the last Outbox the sender has merged durably.
+// Counts announces how many blocks of the writers of the last CountRequest the sender has merged durably.
 type Counts struct{ Entries []Count }
 
 func (m *Counts) listFields() []field {
-	return []field{{1, "entries", makeStructs(&m.Entries, MaxOutboxWriters)}}
+	return []field{{1, "entries", makeStructs(&m.Entries, MaxCountedWriters)}}
 }
 
 // Count names the last merged block of a writer. Check is the first four bytes of its hash.

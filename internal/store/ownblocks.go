@@ -1,0 +1,379 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/journal"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// A local write is synced to the log and then to the journal, and each is completed from the other.
+
+// refillBatchBytes limits the payloads of one segment that refillJournal writes.
+const refillBatchBytes = 1 << 20
+
+// ownBlocks is what a store knows about the blocks of its journal.
+type ownBlocks struct {
+	// unsynced are the local packs whose commits await their fsync. Store.mutex guards it.
+	unsynced []*pack.Pack
+	// areMerged says that the store has merged every run that is not carried. That lasts, since it merges each new block.
+	areMerged     atomic.Bool
+	unmergedCount atomic.Uint64
+	// refillMutex guards unreadable, the missing blocks that the last refillJournal has not found in the log.
+	refillMutex sync.Mutex
+	unreadable  []journal.Span
+}
+
+// unmergedRun is a run of which the context counts only mergedCount blocks. The journal has storedCount of the others.
+type unmergedRun struct {
+	journal.Run
+	mergedCount, storedCount uint64
+}
+
+func (s *Store) openJournal() (err error) {
+	if s.journal = s.options.Journal; s.journal == nil {
+		s.journal, err = journal.Open(s.retryFS, s.options.Directory)
+	}
+	return err
+}
+
+func (s *Store) closeJournal() {
+	if s.journal != nil && s.options.Journal == nil {
+		_ = s.journal.Close() // Each acknowledged write is durable, and the next start reads the open segments.
+	}
+}
+
+// completeJournal runs in a start. It enters the local blocks that only the log has, and merges those that only the journal has.
+// No failure stops the start: maintenance repeats the first, and HasUnmergedWrites reports the second.
+func (s *Store) completeJournal() {
+	lastNumber := s.journal.GetProgress().LastNumber
+	err := s.adoptEarlierWrites()
+	if last := s.frontier.Local.Last; !last.Dot.IsLegacy() {
+		s.journal.Extend(last)
+	}
+	if s.journal.GetProgress().LastNumber > lastNumber {
+		err = errors.Join(err, s.refillJournal(SpaceExhausted))
+	}
+	if err = errors.Join(err, s.MergeJournal()); err != nil {
+		s.options.Logger.Warn("cannot complete the log and the journal from each other yet", "error", err)
+	}
+}
+
+// listUnmergedRuns also updates Replication.UnmergedCount. It includes the carried runs with includesCarried.
+func (s *Store) listUnmergedRuns(includesCarried bool) (unmerged []unmergedRun, err error) {
+	if s.own.areMerged.Load() && !includesCarried {
+		return nil, nil
+	}
+	latest, peerNumber := s.GetLatestView(), s.journal.GetProgress().PeerNumber
+	var unreplicatedCount uint64
+	for _, run := range s.journal.ListRuns() {
+		entry, err := s.FindContextEntry(run.GetWriter())
+		if err != nil {
+			return nil, err
+		}
+		if entry.Count >= run.Last.Dot.Sequence || run.CarriedEnd > 0 && !includesCarried {
+			continue
+		}
+		found := unmergedRun{run, entry.Count, s.journal.CountStored(journal.Span{Writer: run.GetWriter(), First: entry.Count + 1, Last: run.Last.Dot.Sequence})}
+		if unmerged = append(unmerged, found); run.CarriedEnd == 0 {
+			unreplicatedCount += run.GetEnd() - min(run.GetEnd(), max(run.Base+entry.Count, peerNumber))
+		}
+	}
+	s.own.unmergedCount.Store(unreplicatedCount)
+	s.publishReplication()
+	if !slices.ContainsFunc(unmerged, func(run unmergedRun) bool { return run.CarriedEnd == 0 }) {
+		// A failed fsync would discard the merges that the context has shown.
+		if durable := s.View(); durable.Generation == latest.Generation && durable.sequence >= s.GetLatestView().sequence {
+			s.own.areMerged.Store(true)
+		}
+	}
+	return unmerged, nil
+}
+
+// HasUnmergedWrites reports whether a block of this device is neither merged nor carried, unless only a peer that has confirmed it still has it.
+func (s *Store) HasUnmergedWrites() (bool, error) {
+	unmerged, err := s.listUnmergedRuns(false)
+	return slices.ContainsFunc(unmerged, s.needsCarriers), err
+}
+
+func (s *Store) needsCarriers(run unmergedRun) bool {
+	return run.CarriedEnd == 0 && (run.storedCount > 0 || run.GetEnd() > s.journal.GetProgress().PeerNumber)
+}
+
+// visitSpan calls visit for each pack of the journal with a block of span.
+func (s *Store) visitSpan(span journal.Span, visit func(*pack.Pack) error) error {
+	errEndOfSpan := errors.New("the span ends here")
+	run, _ := s.journal.FindRun(span.Writer)
+	err := s.journal.VisitPacks(run.Base+span.First-1, func(p *pack.Pack) error {
+		if first := p.GetBlockLink(0).Dot; first.Writer != span.Writer || first.Sequence > span.Last {
+			return errEndOfSpan
+		}
+		return errors.Join(p.DecodeLinks(), p.DecodeKeys(), visit(p))
+	})
+	if errors.Is(err, errEndOfSpan) {
+		return nil
+	}
+	return err
+}
+
+func (r unmergedRun) getSpan() journal.Span {
+	return journal.Span{Writer: r.GetWriter(), First: r.mergedCount + 1, Last: r.Last.Dot.Sequence}
+}
+
+// MergeJournal durably merges each block of the journal whose parents are merged. It may be repeated.
+func (s *Store) MergeJournal() error {
+	errNoParent := errors.New("the block has an unmerged parent")
+	unmerged, err := s.listUnmergedRuns(true)
+	if len(unmerged) == 0 {
+		return err
+	}
+	generation := s.View().Generation
+	for _, run := range unmerged {
+		if err := s.visitSpan(run.getSpan(), func(p *pack.Pack) error {
+			result, err := s.ingestRemote(p, ingestOrigin{skipsStaging: true}, s.options.Now())
+			if err == nil && result.Merged+result.Duplicates < p.Len() {
+				return errNoParent // Every later block of the run descends from it.
+			}
+			return err
+		}); err != nil && !errors.Is(err, errNoParent) {
+			return fmt.Errorf("merge the journal: %w", err)
+		}
+	}
+	if err = s.syncGeneration(generation); err == nil {
+		_, err = s.listUnmergedRuns(false)
+	}
+	return err
+}
+
+// CarryJournal follows a catch-up. It writes carriers for the blocks of the journal that still cannot merge,
+// and reports the unconfirmed ones that are destroyed. It may be repeated, also after a crash.
+func (s *Store) CarryJournal() error {
+	s.carryMutex.Lock()
+	defer s.carryMutex.Unlock()
+	if err := s.MergeJournal(); err != nil {
+		return err
+	}
+	unmerged, err := s.listUnmergedRuns(true)
+	if err != nil || !slices.ContainsFunc(unmerged, s.needsCarriers) {
+		return err
+	}
+	var loss Loss
+	var writers []block.Writer
+	generation := s.View().Generation
+	for _, run := range unmerged {
+		if err := s.carrySpan(run.getSpan(), generation, func(carriers []*block.Block) error {
+			carriedCount, err := s.carryUnmerged(carriers)
+			loss.ReissuedCount += uint64(carriedCount)
+			return err
+		}); err != nil {
+			return err
+		}
+		if s.needsCarriers(run) {
+			writers = append(writers, run.GetWriter())
+		}
+		for _, missing := range s.journal.ListMissing(max(run.Base+run.mergedCount, s.journal.GetProgress().PeerNumber)) {
+			if missing.Writer == run.GetWriter() {
+				loss.LostCount += missing.Len()
+			}
+		}
+	}
+	// A carrier without a report would hide that its write follows one that is gone.
+	if loss.LostCount = max(loss.LostCount, min(loss.ReissuedCount, 1)); loss != (Loss{}) {
+		if err := s.recordLoss(loss); err != nil {
+			return err
+		}
+	}
+	return s.markCarried(generation, writers...)
+}
+
+// carrySpan passes carriers for the stored blocks of span to commit, which runs under commitMutex.
+func (s *Store) carrySpan(span journal.Span, generation uint64, commit func([]*block.Block) error) error {
+	return s.visitSpan(span, func(p *pack.Pack) error {
+		carriers, err := p.ListCarriers(func(index int) bool { return span.Contains(p.Blocks[index].Dot) })
+		if len(carriers) == 0 || err != nil {
+			return err
+		}
+		if err := s.requireSpace(localCopyCount*int64(len(p.Payload)), SpaceCritical); err != nil {
+			return err
+		}
+		return s.withGeneration(generation, func() error { return commit(carriers) })
+	})
+}
+
+// markCarried commits a join block, whose confirmation then stands for that of the runs of writers.
+func (s *Store) markCarried(generation uint64, writers ...block.Writer) error {
+	err := s.withGeneration(generation, func() error { return s.commitAboveHeads(&block.Block{}) })
+	if err == nil {
+		err = s.syncGeneration(generation)
+	}
+	for i := 0; i < len(writers) && err == nil; i++ {
+		err = s.journal.MarkCarried(writers[i])
+	}
+	_, listError := s.listUnmergedRuns(false)
+	s.publishReplication()
+	return errors.Join(err, listError)
+}
+
+// RestoreOwnBlocks durably adds the blocks of p that the journal lacks and that no peer has confirmed.
+func (s *Store) RestoreOwnBlocks(p *pack.Pack) error {
+	var packs []*pack.Pack
+	for _, span := range s.journal.ListMissing(s.journal.GetProgress().PeerNumber) {
+		selected, err := selectSpan(p, span)
+		if err != nil {
+			return err
+		}
+		packs = append(packs, selected...)
+	}
+	if len(packs) == 0 {
+		return nil
+	}
+	return s.journal.Restore(packs)
+}
+
+// selectSpan returns the blocks of span in p, as packs of consecutive ones.
+func selectSpan(p *pack.Pack, span journal.Span) (packs []*pack.Pack, err error) {
+	for first := 0; first < p.Len(); first++ {
+		next, end := p.GetBlockLink(first).Dot, first
+		if !span.Contains(next) {
+			continue
+		}
+		selected, err := p.Select(func(index int) bool {
+			if index < first || p.GetBlockLink(index).Dot != next || !span.Contains(next) {
+				return false
+			}
+			next.Sequence, end = next.Sequence+1, index
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+		packs, first = append(packs, selected), end
+	}
+	return packs, nil
+}
+
+// refillJournal copies from the log the unconfirmed blocks that the journal lacks: after a crash between the two fsyncs, an upgrade,
+// damage, or the loss of a confirmation. It stops at the level limit of free space.
+func (s *Store) refillJournal(limit SpaceLevel) error {
+	s.own.refillMutex.Lock()
+	defer s.own.refillMutex.Unlock()
+	listMissing := func() []journal.Span { return s.journal.ListMissing(s.journal.GetProgress().PeerNumber) }
+	for _, span := range listMissing() {
+		isKnown := func(other journal.Span) bool {
+			return other.Writer == span.Writer && other.First <= span.First && span.Last <= other.Last
+		}
+		if slices.ContainsFunc(s.own.unreadable, isKnown) {
+			continue
+		}
+		if err := s.refillSpan(span, limit); errors.Is(err, ErrDiskFull) {
+			return nil // More space requests maintenance.
+		} else if err != nil {
+			return fmt.Errorf("copy unreplicated writes from the log to the journal: %w", err)
+		}
+	}
+	if s.own.unreadable = nil; s.own.areMerged.Load() && s.CountDamaged() == 0 {
+		s.own.unreadable = listMissing()
+	}
+	return nil
+}
+
+func (s *Store) refillSpan(span journal.Span, limit SpaceLevel) error {
+	entry, err := s.FindContextEntry(span.Writer)
+	if entry.Count < span.First || err != nil {
+		return err
+	}
+	var batch []*pack.Pack
+	var batchBytes int64
+	for end, isDone := min(entry.Position+1, s.View().End), false; !isDone; {
+		source, err := s.ReadPack(end-1, mergelog.DecodeLinks)
+		if unreadable, isSkipped := FindUnreadable(err); isSkipped {
+			end = unreadable.First
+		} else if err != nil {
+			return err
+		} else {
+			end = source.First
+			dots := source.Dots[source.ExternalCount:]
+			isDone = slices.ContainsFunc(dots, func(dot block.Dot) bool { return dot.Writer == span.Writer && dot.Sequence <= span.First })
+			if slices.ContainsFunc(dots, span.Contains) {
+				if source, err = s.ReadPack(end, mergelog.DecodeValues); errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
+					source = &LogPack{Pack: &pack.Pack{}}
+				} else if err != nil {
+					return err
+				}
+				packs, err := selectSpan(source.Pack, span)
+				if err != nil {
+					return err
+				}
+				batch, batchBytes = append(packs, batch...), batchBytes+int64(len(source.Payload))
+			}
+		}
+		isConfirmed, _ := s.journal.IsConfirmed(block.Dot{Writer: span.Writer, Sequence: span.Last}, false)
+		if isDone = isDone || end == 0 || isConfirmed; len(batch) > 0 && !isConfirmed && (isDone || batchBytes >= refillBatchBytes) {
+			if err := s.requireSpace(2*batchBytes, limit); err != nil {
+				return err
+			}
+			if err := s.journal.Restore(batch); err != nil {
+				return err
+			}
+			batch, batchBytes = nil, 0
+		}
+	}
+	return nil
+}
+
+// findRemovableEnd returns the number up to which the journal's blocks are merged or carried here, and confirmed by a relay or, with byAnyPeer, by any peer.
+func (s *Store) findRemovableEnd(byAnyPeer bool) (uint64, error) {
+	progress := s.journal.GetProgress()
+	end := progress.RelayNumber
+	if byAnyPeer {
+		end = progress.PeerNumber
+	}
+	unmerged, err := s.listUnmergedRuns(false)
+	if err != nil {
+		return 0, err
+	}
+	for _, run := range unmerged {
+		if run.storedCount > 0 {
+			end = min(end, run.Base+run.mergedCount)
+		}
+	}
+	// The merges that the context has shown must be durable.
+	if !s.own.areMerged.Load() {
+		return end, s.Sync()
+	}
+	return end, nil
+}
+
+// TrimJournal removes the segments whose blocks a relay has confirmed, or with byAnyPeer any peer.
+func (s *Store) TrimJournal(byAnyPeer bool) error {
+	end, err := s.findRemovableEnd(byAnyPeer)
+	if err != nil {
+		return err
+	}
+	return s.journal.Trim(end)
+}
+
+// addJournalBlocks gives repair the next blocks that it needs, for as long as the journal has them.
+func (s *Store) addJournalBlocks(repair *Repair) error {
+	repair.own = make(map[block.ID]packedBlock)
+	for _, id := range repair.Needed {
+		repair.own[id] = packedBlock{}
+	}
+	if err := s.journal.VisitPacks(0, func(p *pack.Pack) error {
+		for index, hash := range p.Hashes() {
+			if _, isNeeded := repair.own[hash.ID()]; isNeeded {
+				repair.own[hash.ID()] = packedBlock{p, index}
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return repair.AddOwnBlocks()
+}
