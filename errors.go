@@ -23,9 +23,11 @@ var (
 	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a snapshot or a restore has voided.
 	// A watch also gets it if a purge lets an edit win that is older than the purged tombstone.
 	ErrCursorExpired = errors.New("cursor has expired")
-	// ErrStorage is a failed disk write or fsync. The write may or may not have
-	// been saved; everything acknowledged earlier is intact.
+	// ErrStorage is a failed disk write or fsync. Everything acknowledged earlier is intact.
+	// The write is not saved, unless the error is also ErrOutcomeUnknown.
 	ErrStorage = store.ErrStorage
+	// ErrOutcomeUnknown is an ErrStorage for a write that may have been saved, and may appear as late as the next start. It is never ErrDiskFull.
+	ErrOutcomeUnknown = store.ErrOutcomeUnknown
 	// ErrDiskFull is an ErrStorage for a write that was refused for lack of space, and is not saved. Deletions are still accepted.
 	ErrDiskFull = store.ErrDiskFull
 	// ErrDamaged is stored data that fails its checksum.

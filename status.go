@@ -39,7 +39,7 @@ func (n *Node) Status() Status {
 		CertificateExpiryTime: n.CertificateExpiryTime().UTC(),
 		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.BlockCount, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
-		UnreplicatedBlocks: replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
+		UnreplicatedBlocks: view.Replication.UnreplicatedCount, LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
 		HistoryIncomplete: view.CountUnstored() > 0,
@@ -47,7 +47,6 @@ func (n *Node) Status() Status {
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.BlockCount), Missing: []MissingBlock{},
 	}
-	status.UnreplicatedBlocks += run.store.CountSalvagedWrites(replication)
 	download, upload := run.replica.GetBacklogs(time.Now())
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()

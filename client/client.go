@@ -34,7 +34,7 @@ const (
 	maxErrorBodyBytes = 64<<10 + 64*dagkv.MaxBatchOperations
 )
 
-// Error is an error response of the API. Any other error of a write leaves its outcome unknown.
+// Error is an error response of the API. Any other error of a write leaves its outcome unknown, as does one that is dagkv.ErrOutcomeUnknown.
 type Error = protocol.Error
 
 // ErrUnauthorized reports a missing or incorrect token.

@@ -759,7 +759,7 @@ components:
             code:
               type: string
               enum: [invalid, not_relay, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
-                     too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage]
+                     too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage, outcome_unknown]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
             disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}

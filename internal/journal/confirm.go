@@ -25,6 +25,9 @@ type Count struct {
 	Check uint32
 }
 
+// MakeCount returns the count of a peer whose last block of a writer is last.
+func MakeCount(last block.Ref) Count { return Count{last.Dot, uint32(last.ID.HashPrefix() >> 32)} }
+
 // Progress is immutable.
 type Progress struct {
 	// Last is the newest block, and LastNumber its number.
@@ -157,7 +160,7 @@ func (j *Journal) Confirm(peer Peer, counts []Count) (unverifiable Span, err err
 			if !hasID && counted > removedEnd {
 				break // The block is destroyed, and a later count may name one that is not.
 			}
-			if hasID && (ref.Dot != count.Last || uint32(ref.ID.HashPrefix()>>32) != count.Check) {
+			if hasID && MakeCount(ref) != count {
 				unverifiable = Span{run.GetWriter(), max(j.GetProgress().RelayNumber, run.Base) - run.Base + 1, run.Last.Dot.Sequence}
 				break
 			}

@@ -79,7 +79,7 @@ func (c *chain) listCounts(j *Journal, peer Peer, number int) (counts []Count) {
 		count := Count{Last: block.Dot{Writer: writer}}
 		for _, ref := range c.refs[:number] {
 			if ref.Dot.Writer == writer {
-				count = Count{ref.Dot, uint32(ref.ID.HashPrefix() >> 32)}
+				count = MakeCount(ref)
 			}
 		}
 		counts = append(counts, count)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -105,12 +106,15 @@ func (m *model) pruneDuringTransfer() {
 
 // confirmWrites records which writers of r have their last block merged at peer. The search for a base stops at the first unconfirmed write.
 func (m *model) confirmWrites(r, peer *member) {
-	for _, entry := range r.View().Replication.Outbox {
-		isMerged, err := peer.IsMerged(entry.Last)
+	var counts []journal.Count
+	for _, run := range r.GetJournal().ListRuns() {
+		isMerged, err := peer.IsMerged(run.Last)
 		if requireNoError(m.t, err); isMerged {
-			requireNoError(m.t, errors.Join(r.SaveConfirmation(store.ConfirmEntry(entry, true)), r.Sync()))
+			counts = append(counts, journal.MakeCount(run.Last))
 		}
 	}
+	_, err := r.Confirm(journal.Peer{Name: "relay", IsRelay: true}, counts)
+	requireNoError(m.t, err)
 }
 
 // finishTransfer returns once r has installed or verified the state of peer.

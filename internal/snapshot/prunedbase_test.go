@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -42,7 +43,8 @@ func TestPruneDuringDownloadLosesNoVersionInTheNextMerge(t *testing.T) {
 			}
 			tablet.writeRandom(random, keyCount, 2)
 			second.pull(tablet)
-			requireNoError(t, tablet.SaveConfirmation(store.ConfirmEntry(tablet.View().Replication.Outbox[0], true)))
+			_, err := tablet.Confirm(journal.Peer{Name: "relay", IsRelay: true}, []journal.Count{journal.MakeCount(tablet.View().Replication.Last)})
+			requireNoError(t, err)
 			tablet.pruneBelow(tablet.View().End)
 			c.remainingChunks = math.MaxInt
 			requireNoError(t, c.run())

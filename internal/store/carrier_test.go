@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/journal"
 )
 
 func (s *testStore) carryBlocks(blocks ...*testBlock) {
@@ -73,16 +74,20 @@ func TestUnverifiableCountConfirmsNothingAndCarriesTheWrites(t *testing.T) {
 			if requireNoError(t, errors.Join(s.Write(writes...), s.flushToIndex())); isPruned {
 				s.pruneAll()
 			}
-			entry := s.View().Replication.Outbox[0]
-			for _, remote := range []ContextEntry{{Count: count, Check: 1}, {Count: 4, Check: uint32(entry.Last.ID.HashPrefix() >> 32)}} {
-				remote.Writer = entry.GetWriter()
-				if confirmed, err := s.VerifyCount(entry, remote, true); confirmed != entry || err != nil {
-					t.Fatalf("VerifyCount(%+v) = %+v, %v, expected no confirmation", remote, confirmed, err)
-				}
+			// Only the state has the writes then.
+			if isPruned && count > 2 {
+				requireNoError(t, s.journal.Erase(4))
 			}
-			last, found := s.FindLastCarrier(entry.GetWriter())
-			if !found || last.Dot.Writer == entry.GetWriter() || last.Dot.Sequence != uint64(len(writes))+1 {
-				t.Fatalf("FindLastCarrier = %v, %t, expected the block after %d carriers of a new writer", last, found, len(writes))
+			original := s.View().Replication.Last
+			unverifiable, err := s.Confirm(makeHolder(true), []journal.Count{{Last: block.Dot{Writer: original.Dot.Writer, Sequence: count}, Check: 1}})
+			requireNoError(t, errors.Join(err, s.CarryUnverifiable(unverifiable), s.CarryUnverifiable(unverifiable)))
+			_, err = s.Confirm(makeHolder(true), []journal.Count{journal.MakeCount(original)})
+			last := s.View().Replication.Last
+			if number := s.View().Replication.PeerNumber; number > 0 || err != nil {
+				t.Fatalf("Confirm = %v with the number %d, expected no confirmation", err, number)
+			}
+			if last.Dot.Writer == original.Dot.Writer || last.Dot.Sequence != uint64(len(writes))+1 {
+				t.Fatalf("the last block is %v, expected the one after %d carriers of a new writer", last, len(writes))
 			}
 			for _, write := range writes {
 				live, err := s.FindVersions(write.Operations[0].Key)

@@ -108,7 +108,7 @@ func TestPrunedStoreRebuildsOnADiskWithoutAFreeByte(t *testing.T) {
 	f.store.open()
 	f.requireRetainedIndex(true)
 	f.store.requireOrphans(blocks)
-	if count := f.store.View().Replication.CountUnconfirmed(); count != 6 {
+	if count := f.store.View().Replication.UnreplicatedCount; count != 6 {
 		t.Errorf("CountUnconfirmed = %d, expected 6", count)
 	}
 	requireNoError(t, f.store.checkOrphanFiles())

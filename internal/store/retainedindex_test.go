@@ -209,7 +209,7 @@ func TestUnmergedWriteIsUnconfirmedAfterAPrunedRebuild(t *testing.T) {
 	f.store.close()
 	f.flipTables()
 	f.store.open()
-	if count := f.store.View().Replication.CountUnconfirmed(); count != 1 || !f.store.HasOrphans() {
+	if count := f.store.View().Replication.UnreplicatedCount; count != 1 || !f.store.HasOrphans() {
 		t.Fatalf("CountUnconfirmed = %d and HasOrphans = %t, expected 1 and true", count, f.store.HasOrphans())
 	}
 }
@@ -217,7 +217,7 @@ func TestUnmergedWriteIsUnconfirmedAfterAPrunedRebuild(t *testing.T) {
 func TestUnreadableIndexOfAnEarlierReleaseIsKept(t *testing.T) {
 	f, disk := newPrunedFixture(t)
 	f.store.close()
-	requireNoError(t, errors.Join(f.disk.Remove("/data/"+layout.HolesFileName), f.disk.Remove("/data/"+layout.RefutedFileName)))
+	requireNoError(t, errors.Join(f.disk.Remove("/data/"+layout.HolesFileName), f.store.directory.WriteFormat(layout.MakeMigratingFormatText())))
 	disk.failDirectory("/data/index")
 	if _, err := Open(f.store.options); !errors.Is(err, ErrUnreadableDirectory) {
 		t.Fatalf("Open = %v, expected ErrUnreadableDirectory", err)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -61,7 +60,8 @@ func TestPruneBudgetAppliesToFewLargeBlocks(t *testing.T) {
 		_, _ = random.Read(value)
 		requireNoError(t, s.Write(makePut("key", string(value))))
 	}
-	requireNoError(t, errors.Join(s.SaveConfirmation(ConfirmEntry(s.View().Replication.Outbox[0], true)), s.Sync(), s.Checkpoint()))
+	s.confirmBelow(s.View().End, true)
+	requireNoError(t, s.Checkpoint())
 	prefix, err := s.ProposePrune(budgetBytes)
 	if requireNoError(t, err); (s.View().End-prefix.End)*valueBytes > budgetBytes || prefix.End == s.View().End {
 		t.Errorf("the prefix has %d of %d blocks, expected a remainder of 1 to %d", prefix.End, s.View().End, budgetBytes/valueBytes)

@@ -150,7 +150,7 @@ func TestBranchOfACloneDoesNotConfirmSalvagedWrites(t *testing.T) {
 	network.connect(tablet, relay)
 	tablet.waitUntilReady()
 	network.maintainFor(3 * time.Second)
-	if isUnreplicated := tablet.store.View().Replication.IsUnreplicated(1); !isUnreplicated || relay.hasKey("intact/0") {
+	if isUnreplicated := tablet.countUnreplicated() > 0 && tablet.store.View().Replication.ReplicatedEnd <= 1; !isUnreplicated || relay.hasKey("intact/0") {
 		t.Fatalf("IsUnreplicated = %t for a write that the tablet withholds, expected true", isUnreplicated)
 	}
 	tablet.SetFaults(nil, false)

@@ -49,7 +49,7 @@ func TestRelayConfirmsAWriteWithoutAQuery(t *testing.T) {
 	for range 5 {
 		tablet.write("key", 1)
 		network.runUntil(5*stepInterval, "the relay confirms the write", func() bool {
-			return tablet.store.View().Replication.RelayEnd == tablet.store.View().End
+			return tablet.store.View().Replication.UnrelayedCount == 0
 		})
 	}
 	if count := uplink.sentPredicates[wire.PredicateMerged]; count > 0 {
@@ -98,7 +98,7 @@ func TestAuthorKeepsItsForkedWrites(t *testing.T) {
 	}
 }
 
-// connectRestoredTablet returns the session of a tablet whose restored outbox has fewer blocks of one writer than the relay.
+// connectRestoredTablet returns the session of a tablet whose restored journal has fewer blocks of one writer than the relay.
 func connectRestoredTablet(network *testNetwork) *testEnd {
 	relay, tablet, original := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("original", false)
 	original.writeAsClone("key", 5)
@@ -108,36 +108,15 @@ func connectRestoredTablet(network *testNetwork) *testEnd {
 	return network.connect(tablet, relay).peer
 }
 
-func TestRestoredOutboxIsConfirmedWithoutAFork(t *testing.T) {
+func TestRestoredJournalIsConfirmed(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet := connectRestoredTablet(network).node
 	network.converge(time.Minute, "key/4")
-	network.runFor(time.Second)
+	network.maintainFor(time.Second)
 	if tablet.countUnreplicated() > 0 {
 		t.Errorf("%d unreplicated writes, expected none", tablet.countUnreplicated())
 	}
-}
-
-// A peer refuses the query while its full disk cannot save the forks.
-func TestRefusedConfirmationIsRepeated(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	uplink := connectRestoredTablet(network)
-	// The relay's real answer is dropped.
-	network.onMessage = func(receiver *testEnd, _ *Message) { receiver.counts.awaited = nil }
-	network.runUntil(time.Second, "the tablet queries", func() bool { return uplink.sentPredicates[wire.PredicateMerged] > 0 })
-	for _, query := range uplink.queries.open {
-		if query.Predicate == wire.PredicateMerged {
-			uplink.receive(query.Refuse())
-		}
-	}
-	network.onMessage = nil
-	network.runFor(confirmationRetryDelay / 2)
-	if uplink.node.countUnreplicated() == 0 {
-		t.Fatal("a refusal has confirmed the writes")
-	}
-	network.runUntil(confirmationRetryDelay, "the writes are confirmed", func() bool { return uplink.node.countUnreplicated() == 0 })
 }
 
 func TestRelayCountsThePartOfAnUploadThatItHas(t *testing.T) {

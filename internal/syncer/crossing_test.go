@@ -170,7 +170,7 @@ func TestOwnWritesAreConfirmedAfterTheyWerePruned(t *testing.T) {
 	tablet.pruneLog()
 	link := network.connect(tablet, relay)
 	network.converge(20*time.Second, "own/99")
-	network.maintainUntil(5*time.Second, "the relay confirms the writes", func() bool { return tablet.store.View().Replication.RelayEnd == 101 })
+	network.maintainUntil(5*time.Second, "the relay confirms the writes", func() bool { return tablet.store.View().Replication.UnrelayedCount == 0 })
 	network.maintainFor(time.Second)
 	fetchCount := link.countSent(&wire.Fetch{})
 	if network.maintainFor(time.Minute); link.countSent(&wire.Fetch{}) != fetchCount {

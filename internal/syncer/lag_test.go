@@ -117,8 +117,8 @@ func TestRelayThatTrailsATabletStillConfirms(t *testing.T) {
 		relay.writeRandom(1, 20_000)
 		network.runFor(100 * time.Millisecond)
 	}
-	if end := relay.store.View().Replication.RelayEnd; end < backlogEnd {
-		t.Errorf("RelayEnd = %d, expected at least the %d blocks of the backlog", end, backlogEnd)
+	if end := relay.store.View().Replication.ReplicatedEnd; end < backlogEnd {
+		t.Errorf("ReplicatedEnd = %d, expected at least the %d blocks of the backlog", end, backlogEnd)
 	}
 }
 

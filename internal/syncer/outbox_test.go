@@ -11,7 +11,6 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
 // addAuthor returns a tablet that regards the blocks of testNode.write as its own.
@@ -224,19 +223,6 @@ func TestFormat1WriteBelowAMergedWriteIsNotReissued(t *testing.T) {
 	}
 }
 
-// A hole may hide the queried block, and the heads above it may be too many to list.
-func TestUnnamedBlockIsConfirmedByEqualHeads(t *testing.T) {
-	t.Parallel()
-	tablet := newTestNetwork(t).addNode("tablet", false)
-	view := tablet.store.View()
-	for digest, expected := range map[block.ID]bool{view.Digest(): true, makeUnknownRef(2).ID: false} {
-		query := &wire.Query{Refs: []block.Ref{makeUnknownRef(1)}, Digest: digest}
-		if actual := tablet.hasQueriedBlock(query); actual != expected {
-			t.Errorf("hasQueriedBlock = %t, expected %t", actual, expected)
-		}
-	}
-}
-
 func TestSalvagedRelayWaitsForItsOwnBlocksBehindATabletsGap(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
@@ -281,7 +267,7 @@ func TestUploadBacklogIncludesSalvagedWrites(t *testing.T) {
 	}
 	tablet.restartWithRebuild()
 	network.maintainFor(time.Second)
-	if count := tablet.store.View().Replication.CountUnconfirmed(); count != 1 {
+	if count := tablet.store.View().Replication.UnreplicatedCount; count != 1 {
 		t.Fatalf("CountUnconfirmed = %d, expected 1", count)
 	}
 	if _, upload := tablet.GetBacklogs(network.now); upload.ByteCount == 0 {

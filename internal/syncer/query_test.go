@@ -35,8 +35,8 @@ func expectAnswers(t *testing.T, end *testEnd, expected ...wire.Answer) {
 func TestUnknownQueryIsRefused(t *testing.T) {
 	t.Parallel()
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
-	end.receive(&wire.Query{RequestID: 7, Predicate: 99}, &wire.Query{RequestID: 8, Predicate: wire.PredicateStored, Wait: true})
-	expectAnswers(t, end, wire.Answer{RequestID: 7, IsRefused: true}, wire.Answer{RequestID: 8, IsRefused: true})
+	end.receive(&wire.Query{RequestID: 7, Predicate: 99})
+	expectAnswers(t, end, wire.Answer{RequestID: 7, IsRefused: true})
 }
 
 func TestProbeAnswerSaysWhyABlockIsNotReadable(t *testing.T) {
@@ -64,7 +64,7 @@ func TestAnswerMustMatchItsQuery(t *testing.T) {
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
 	var answeredIDs []uint64
 	sendWaitingQuery := func() uint64 {
-		return end.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: []block.Ref{makeUnknownRef(1)}, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
+		return end.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: []block.Ref{makeUnknownRef(1)}}, func(_ time.Time, answer *wire.Answer) error {
 			answeredIDs = append(answeredIDs, answer.RequestID)
 			return nil
 		}).RequestID

@@ -22,7 +22,7 @@ func (r *Replica) isSoleRelay() bool {
 
 // sendOtherRelay corrects a relay that regards itself as the only one, which its urgent request for counts shows. It precedes this tablet's counts.
 func (s *Session) sendOtherRelay() {
-	if r := s.replica; !r.config.IsRelay && s.peer.IsRelay && s.counts.outbox.IsUrgent {
+	if r := s.replica; !r.config.IsRelay && s.peer.IsRelay && s.counts.request.IsUrgent {
 		names := slices.DeleteFunc(r.devices.table.ListRelays(), func(name string) bool { return name == s.peer.Name })
 		if len(names) > 0 && names[0] != s.counts.sentRelay {
 			s.counts.sentRelay = names[0]

@@ -148,7 +148,7 @@ func TestEndlessListsStayBounded(t *testing.T) {
 		for i := range ids {
 			binary.BigEndian.PutUint64(ids[i].ID[:], uint64(round*len(ids)+i))
 		}
-		faulty.receive(&wire.Gaps{Refs: ids}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}, &wire.Heads{Refs: ids, HeadCount: wire.MaxTargetHeads})
+		faulty.receive(&wire.Gaps{Refs: ids}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids}, &wire.Heads{Refs: ids, HeadCount: wire.MaxTargetHeads})
 		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, Refs: ids})
 		network.step()
 	}
@@ -187,7 +187,7 @@ func FuzzSession(f *testing.F) {
 		{makePackFrame(f, []block.Link{genesis}, makeWriteBlock("a", "b")), wire.Encode(&wire.CaughtUp{})},
 		{makePackFrame(f, []block.Link{{Hash: block.Hash{3}}}, makeWriteBlock("staged")), makePackStart(3, 3, 1), {wire.GetKind(&wire.Fragment{}), 1, 2}},
 		encodeAll(&wire.Fetch{Follow: true}, &wire.Answer{Bits: make([]bool, 4)}, &wire.Stop{}),
-		encodeAll(&wire.Repair{IDs: []block.ID{genesis.Hash.ID(), genesis.Hash.ID()}}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}),
+		encodeAll(&wire.Repair{IDs: []block.ID{genesis.Hash.ID(), genesis.Hash.ID()}}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids}),
 		encodeAll(&wire.SnapshotOpen{Heads: ids[:1]}, &wire.SnapshotRequest{Request: new(snapshot.Request).Encode()}, &wire.Credit{ByteCount: 1}),
 		{wire.Encode(&wire.End{Reason: wire.EndPruned}), makePackStart(0, len(target), target...)},
 		encodeAll(&wire.VerifyRequest{}),

@@ -23,6 +23,7 @@ var errorClasses = []struct {
 	code       string
 	statusCode int
 }{
+	{dagkv.ErrOutcomeUnknown, "outcome_unknown", http.StatusInsufficientStorage},
 	{dagkv.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{dagkv.ErrInvalid, "invalid", http.StatusBadRequest},
 	{dagkv.ErrNotRelay, "not_relay", http.StatusBadRequest},
@@ -103,7 +104,7 @@ func Errorf(cause error, format string, arguments ...any) *Error {
 	for _, class := range errorClasses {
 		if errors.Is(cause, class.sentinel) {
 			result.Code, result.StatusCode = class.code, class.statusCode
-			result.IsDiskFull = class.statusCode == http.StatusInsufficientStorage && errors.Is(cause, dagkv.ErrDiskFull)
+			result.IsDiskFull = class.code == "storage" && errors.Is(cause, dagkv.ErrDiskFull)
 			break
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -59,8 +59,9 @@ func TestWipeOfTheConfirmingPeerMakesWritesUnreplicated(t *testing.T) {
 			requireNoError(t, tablet.store.Checkpoint())
 			tablet.requireUnreplicated(36)
 			prefix, err := tablet.store.ProposePrune(1)
-			if copies, _ := tablet.fs.List("data/copies"); err != nil || prefix.End > 6 || len(copies) == 0 || tablet.store.View().Replication.RelayEnd > 6 {
-				t.Fatalf("ProposePrune = %d, %v with the copy files %v and %+v, expected protection from position 6", prefix.End, err, copies, tablet.store.View().Replication)
+			replication := &tablet.store.View().Replication
+			if missing := tablet.store.GetJournal().ListMissing(replication.PeerNumber); err != nil || prefix.End > 6 || missing != nil || replication.UnrelayedCount < 36 {
+				t.Fatalf("ProposePrune = %d, %v with %v missing in the journal and %+v, expected protection from position 6", prefix.End, err, missing, replication)
 			}
 		}
 		tablet.waitForConfirmation(peer)
@@ -128,20 +129,20 @@ func TestCopiesOfWithdrawnWritesWaitForFreeSpace(t *testing.T) {
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tablet.write("key", 20)
 	tablet.waitForConfirmation(relay)
-	requireNoError(t, tablet.store.Checkpoint())
+	tablet.restart()
+	requireNoError(t, tablet.maintainJournal(network.now))
 	network.revoked = []string{"relay"}
-	for expectedCount, availableBytes := range []uint64{100 << 20, 1 << 40} {
+	for _, availableBytes := range []uint64{100 << 20, 1 << 40} {
 		tablet.setAvailableBytes(availableBytes)
-		requireNoError(t, tablet.withdrawVoidConfirmations(network.now))
+		requireNoError(t, tablet.maintainJournal(network.now))
 		_, err := tablet.store.Maintain()
-		if copies, _ := tablet.fs.List("data/copies"); err != nil || len(copies) != expectedCount {
-			t.Fatalf("Maintain = %v with the copy files %v at %d free bytes, expected %d files", err, copies, availableBytes, expectedCount)
+		if missing := tablet.store.GetJournal().ListMissing(0); err != nil || (missing == nil) != (availableBytes == 1<<40) {
+			t.Fatalf("Maintain = %v with %v missing in the journal at %d free bytes", err, missing, availableBytes)
 		}
 	}
 }
 
-// The outbox keeps the last 17 confirmed writers.
-func TestWithdrawalIncludesEvictedWriters(t *testing.T) {
+func TestWithdrawalIncludesAllWriters(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -157,15 +158,15 @@ func TestWithdrawalIncludesEvictedWriters(t *testing.T) {
 	tablet.requireUnreplicated(20)
 }
 
-func TestWithdrawalOfEvictedWritersIsDurableAndEnds(t *testing.T) {
+func TestWithdrawalOfManyWritersIsDurableAndEnds(t *testing.T) {
 	t.Parallel()
 	for _, isPruned := range []bool{false, true} {
 		network := newTestNetwork(t)
 		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 		tablet.author = "writer"
-		for range 40 {
+		for range 80 {
 			tablet.restart()
-			tablet.write("key", 2)
+			tablet.write("key", 1)
 		}
 		restarts := []func(){func() {}, tablet.restart, tablet.restartWithoutIndex}
 		for round := range 2 {
@@ -204,9 +205,13 @@ func TestRevocationWithdrawsAdoptedConfirmations(t *testing.T) {
 		tablet.write("key", 2)
 	}
 	relay.copyLog(tablet)
-	for _, entry := range tablet.store.View().Replication.Outbox {
-		requireNoError(t, tablet.store.SaveConfirmation(store.ConfirmEntry(entry, true)))
+	var counts []journal.Count
+	for _, run := range tablet.store.GetJournal().ListRuns() {
+		counts = append(counts, journal.MakeCount(run.Last))
 	}
+	_, err := tablet.store.Confirm(journal.Peer{IsRelay: true}, counts)
+	requireNoError(t, err)
+	tablet.requireUnreplicated(0)
 	link := network.connect(tablet, relay)
 	network.maintainFor(time.Second)
 	link.close(nil)
@@ -352,14 +357,14 @@ func TestPendingWithdrawalRepeatsNoCountRequests(t *testing.T) {
 	tablet.requireUnreplicated(0)
 }
 
-// On a full copy-on-write file system, the overwrite of the file of refutations fails too.
+// On a full copy-on-write file system, the overwrite of the control file fails too.
 func TestRestartKeepsAnUnsavedWithdrawal(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	isFull := tablet.restartWithFullDiskSwitch()
 	tablet.fs = errorfs.Wrap(tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, "REFUTED") {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(operation.Path, "data/control") {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -397,7 +402,7 @@ func TestRestartBeforeMaintenanceKeepsAWithdrawal(t *testing.T) {
 	relay.replaceDisk(StateReady)
 	tablet.withholdFrom(1)
 	network.connect(tablet, relay)
-	network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return len(tablet.upload.refutations) > 0 })
+	network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return tablet.countUnreplicated() > 0 })
 	tablet.restart()
 	tablet.requireUnreplicated(20)
 	network.maintainFor(time.Second)
@@ -407,9 +412,8 @@ func TestRestartBeforeMaintenanceKeepsAWithdrawal(t *testing.T) {
 	tablet.requireUnreplicated(0)
 }
 
-// countWithdrawnWritesAfterARebuild returns the upload backlog of a tablet that has pruned one write of each of 20 runs, rebuilt its index and lost its relay.
-// That includes its genesis block, whose writer the salvage returns to the outbox.
-func countWithdrawnWritesAfterARebuild(t *testing.T, beforeRebuild func(tablet *testNode)) uint64 {
+func TestWithdrawalIncludesPrunedWritesAfterARebuild(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tablet.author = "writer"
@@ -419,30 +423,13 @@ func countWithdrawnWritesAfterARebuild(t *testing.T, beforeRebuild func(tablet *
 	}
 	tablet.waitForConfirmation(relay)
 	tablet.pruneLog()
-	beforeRebuild(tablet)
 	tablet.restartWithRebuild()
 	link := network.connect(tablet, relay)
 	tablet.waitUntilReady()
 	link.close(nil)
 	network.revoked = []string{"relay"}
 	network.maintainFor(10 * time.Second)
-	_, upload := tablet.GetBacklogs(network.now)
-	return upload.BlockCount
-}
-
-func TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild(t *testing.T) {
-	t.Parallel()
-	// The next start replaces a lost file, and writes the first one after an upgrade.
-	replaceFile := func(tablet *testNode) {
-		requireNoError(t, tablet.fs.RemoveAll("data/EVICTED"))
-		tablet.restart()
-		tablet.network.maintainFor(time.Second)
-	}
-	for _, beforeRebuild := range []func(*testNode){func(*testNode) {}, replaceFile} {
-		if count := countWithdrawnWritesAfterARebuild(t, beforeRebuild); count != 21 {
-			t.Errorf("the upload backlog has %d blocks, expected 20 writes and the genesis block", count)
-		}
-	}
+	tablet.requireUnreplicated(21) // The tablet has also written the genesis block.
 }
 
 // The relay is restored to a backup with the writes of the first keptRunCount of 20 runs.
@@ -463,7 +450,7 @@ func TestFirstCountOfAWipedPeerWithdrawsTheWritesOfAllRuns(t *testing.T) {
 		relay.copyLog(backup)
 		tablet.withholdFrom(relay.store.View().End)
 		network.connect(tablet, relay)
-		network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return len(tablet.upload.refutations) > 0 })
+		network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return tablet.countUnreplicated() > 0 })
 		tablet.restart()
 		network.maintainFor(time.Second)
 		tablet.requireUnreplicated(60)
@@ -472,4 +459,28 @@ func TestFirstCountOfAWipedPeerWithdrawsTheWritesOfAllRuns(t *testing.T) {
 		network.maintainFor(3 * time.Second)
 		tablet.requireUnreplicated(60 - 3*keptRunCount)
 	}
+}
+
+func TestWithdrawalAfterARebuildIncludesAllWriters(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.author, tablet.skipsGenesis = "writer", true
+	for run := range 20 {
+		tablet.restart()
+		if tablet.write("key", 1); run == 0 {
+			requireNoError(t, tablet.store.Checkpoint())
+		}
+	}
+	tablet.waitForConfirmation(relay)
+	tablet.restartWithRebuild()
+	link := network.connect(tablet, relay)
+	tablet.waitUntilReady()
+	network.maintainFor(3 * time.Second)
+	link.close(nil)
+	relay.replaceDisk(StateReady)
+	tablet.withholdFrom(1)
+	network.connect(tablet, relay)
+	network.maintainFor(5 * time.Second)
+	tablet.requireUnreplicated(20)
 }
