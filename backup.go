@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -26,8 +27,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	if err := n.useData(ctx, func() (err error) {
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()
-		// The backup omits a discarded index.
-		if err := n.store.CarryDiscardedIndexes(ctx); err != nil {
+		// The backup omits the retired stores.
+		if err := n.store.CarryRetired(ctx, time.Now()); err != nil {
 			return err
 		}
 		if backup, err = n.store.StartCheckedBackup(ctx); err == nil {

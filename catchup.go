@@ -24,7 +24,7 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 		for {
 			tick := run.replica.NextTick()
 			check.RecordRelays()
-			if isCarried, status := !run.store.HasUncarriedIndex(), n.Status(); isCarried && target.isReached(status) {
+			if isCarried, status := !run.store.NeedsCarry(), n.Status(); isCarried && target.isReached(status) {
 				// A drop may have removed blocks of unmerged, which no peer would ever confirm.
 				if count := status.StagedBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
 					if err := n.useStore(func() (err error) {

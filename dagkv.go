@@ -84,7 +84,7 @@ func Init(dataDirectory, credentialsFile string) (err error) {
 	if err := checkNewDirectory(dataDirectory, credentialsFile); err != nil {
 		return err
 	}
-	replicaStore, err := store.Open(store.Options{Directory: dataDirectory, KeepsUnreadableIndex: true})
+	replicaStore, err := store.Open(store.Options{Directory: dataDirectory})
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,6 @@ func Open(options Options) (*Node, error) {
 	storeOptions := store.Options{Directory: options.DataDirectory, Author: credentials.Name, Logger: n.logger}
 	if credentials.Role == identity.RoleRelay {
 		storeOptions.CacheBytes, storeOptions.LiveCacheBytes = relayCacheBytes, relayCacheBytes
-		storeOptions.KeepsUnreadableIndex, storeOptions.IsRelay = true, true
 	}
 	replicaStore, err := store.Open(storeOptions)
 	if err != nil {
@@ -145,16 +144,15 @@ func Open(options Options) (*Node, error) {
 	n.closeOnce = sync.OnceValue(n.close)
 	// Rebuild passes the directory's lock on only if it succeeds.
 	if err = n.startFirstRun(replicaStore); err != nil && replicaStore.HasDamagedIndex() {
-		err = replicaStore.RebuildAtStart(n.closing, err, n.startFirstRun)
+		err = replicaStore.Rebuild(n.closing, n.startFirstRun)
 	}
 	if err != nil {
-		return nil, errors.Join(replicaStore.ExplainFullDisk(err), replicaStore.Close())
+		return nil, errors.Join(err, replicaStore.Close())
 	}
 	if err := n.startNetwork(options); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.tasks.Go(n.runRebuilds)
-	n.tasks.Go(n.verifySuspectIndex)
 	return n, nil
 }
 

@@ -2,7 +2,6 @@ package dagkv
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,11 +9,6 @@ import (
 )
 
 const (
-	// A rebuild rewrites the log, and costs a pruned tablet a snapshot. On a disk that keeps
-	// failing, the interval between rebuilds grows until an index has lasted rebuildResetInterval.
-	minRebuildInterval, maxRebuildInterval = 30 * time.Second, 6 * time.Hour
-	rebuildIntervalFactor                  = 4
-	rebuildResetInterval                   = 24 * time.Hour
 	// A rebuild that fails, as on a full disk, resumes after a delay that doubles between these.
 	minResumeDelay, maxResumeDelay = time.Second, 30 * time.Second
 	peerPollInterval               = 250 * time.Millisecond
@@ -22,40 +16,18 @@ const (
 
 var errRebuilding = fmt.Errorf("%w: it is rebuilding its damaged index", ErrNotReady)
 
-// rebuildBackoff spaces the rebuilds of one node.
-type rebuildBackoff struct {
-	lastEnd  time.Time
-	interval time.Duration
-}
-
-// takeDelay returns how long a rebuild that is needed at now must wait, and lengthens the next interval.
-func (b *rebuildBackoff) takeDelay(now time.Time) time.Duration {
-	elapsed := now.Sub(b.lastEnd)
-	if elapsed >= rebuildResetInterval {
-		b.interval = 0
-	}
-	delay := max(0, b.interval-elapsed)
-	b.interval = min(max(b.interval*rebuildIntervalFactor, minRebuildInterval), maxRebuildInterval)
-	return delay
-}
-
-// runRebuilds rebuilds the index whenever it is damaged, until the node closes.
+// runRebuilds retires the store whenever its index is damaged, until the node closes.
 func (n *Node) runRebuilds() {
-	var backoff rebuildBackoff
 	for {
 		run := n.getRun()
-		if run.waitFor(context.Background(), run.store.IndexDamaged()) != nil ||
-			!n.sleep(backoff.takeDelay(time.Now())) || !n.waitUntilRebuildFits(run) {
+		if run.waitFor(context.Background(), run.store.IndexDamaged()) != nil || !n.waitUntilRebuildable(run) {
 			return
 		}
 		n.stopRun(run, errRebuilding)
-		for resumeDelay := minResumeDelay; ; resumeDelay = min(2*resumeDelay, maxResumeDelay) {
-			err, delay := n.rebuildIndex(run), resumeDelay
-			if backoff.lastEnd = time.Now(); err == nil {
+		for delay := minResumeDelay; ; delay = min(2*delay, maxResumeDelay) {
+			err := n.rebuildIndex(run)
+			if err == nil {
 				break
-			}
-			if errors.Is(err, ErrDamaged) {
-				delay = backoff.takeDelay(backoff.lastEnd)
 			}
 			if n.closing.Err() == nil {
 				n.logger.Error("the rebuild of the index failed and will be resumed", "error", err, "delay", delay)
@@ -65,15 +37,6 @@ func (n *Node) runRebuilds() {
 			}
 		}
 		close(run.replaced)
-	}
-}
-
-// verifySuspectIndex finds the damage of an earlier run again, or clears the suspicion.
-func (n *Node) verifySuspectIndex() {
-	for first := n.getRun().store; first.IsIndexSuspect() && !first.HasDamagedIndex(); {
-		if _, err := n.Verify(n.closing); err != nil && !n.sleep(maxResumeDelay) {
-			return
-		}
 	}
 }
 
@@ -107,21 +70,6 @@ func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
 		}
 	}
 	return true
-}
-
-// waitUntilRebuildFits is waitUntilRebuildable, and also waits for disk space. Meanwhile the node exports its staged writes.
-func (n *Node) waitUntilRebuildFits(run *replicaRun) bool {
-	for delay := minResumeDelay; n.waitUntilRebuildable(run); delay = min(2*delay, maxResumeDelay) {
-		err := run.store.CheckRoomForRebuild()
-		if err == nil {
-			return true
-		}
-		n.logger.Error("the rebuild of the index waits for disk space", "error", err, "delay", delay)
-		if !n.sleep(delay) {
-			break
-		}
-	}
-	return false
 }
 
 // sleep waits for duration, and reports whether the node is still open.

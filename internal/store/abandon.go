@@ -117,20 +117,5 @@ func (s *Store) isPackInHole(positions Range) bool {
 	return view.IsInHole(positions.First) && view.IsInHole(positions.End-1)
 }
 
-// RebuildWithout asks the store's owner for a Rebuild, which removes a damaged pack and its descendants from the state.
-// Those return with a peer's state, or else the local ones among the descendants are reissued.
-func (s *Store) RebuildWithout(damaged Range, cause error) error {
-	var lostCount uint64
-	for _, positions := range s.View().Replication.Unreplicated {
-		if first, end := max(positions.First, damaged.First), min(positions.End, damaged.End); first < end {
-			lostCount += end - first
-		}
-	}
-	if lostCount > 0 {
-		if err := s.recordLoss(Loss{LostCount: lostCount}); err != nil {
-			return err
-		}
-	}
-	s.reportIndexDamage(cause)
-	return nil
-}
+// RebuildWithout asks the store's owner for a Rebuild, which removes a damaged pack from the state. It returns with a peer's state, or else its descendants are carried.
+func (s *Store) RebuildWithout(cause error) { s.reportIndexDamage(cause) }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,7 +43,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if errors.Is(err, ErrDamaged) {
 		err = s.checkpointDamage(err)
 	}
-	if err = errors.Join(err, s.checkOrphanFiles(), s.checkJournal(ctx)); err != nil {
+	if err = errors.Join(err, s.checkJournal(ctx)); err != nil {
 		return fmt.Errorf("check the log: %w", err)
 	}
 	return s.index.CheckTables(ctx)
@@ -70,23 +69,13 @@ func (s *Store) checkpointDamage(damage error) error {
 	return errors.Join(s.Checkpoint(), s.syncIndex())
 }
 
-func (s *Store) checkOrphanFiles() error {
-	names, err := s.getOrphanFiles().List()
-	for i := 0; i < len(names) && err == nil; i++ {
-		if err = s.getOrphanFiles().CheckFile(names[i]); errors.Is(err, fs.ErrNotExist) {
-			err = nil // RemoveOrphans has run since the listing.
-		}
-	}
-	return err
-}
-
 // StartBackup links the files of the store. Commits wait only for the links of the index.
 func (s *Store) StartBackup() (*Backup, error) {
 	links, err := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName)
 	if err != nil {
 		return nil, fmt.Errorf("%w: start backup: %w", ErrStorage, err)
 	}
-	backup := archive.NewBackup(s.directory, links.Current)
+	backup := archive.NewBackup(s.storeDirectory, links.Current)
 	var names []string
 	var unlock func()
 	err = s.withCommitLock(func() (err error) {
@@ -102,8 +91,7 @@ func (s *Store) StartBackup() (*Backup, error) {
 			backup.SetOpenSegment(s.writer.ID().GetName(), s.writer.Offset())
 		}
 		names, err = s.files.List()
-		orphans, listError := s.getOrphanFiles().List()
-		return errors.Join(err, listError, backup.LinkFiles(layout.OrphanDirectoryName, orphans), backup.LinkIndex(s.index), s.journal.LinkFiles(backup.GetLinkDirectory()))
+		return errors.Join(err, backup.LinkIndex(s.index), s.journal.LinkFiles(backup.GetLinkDirectory()))
 	})
 	if err == nil {
 		err = errors.Join(backup.LinkFiles(layout.LogDirectoryName, names), s.attachLoss(backup))

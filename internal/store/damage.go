@@ -60,13 +60,7 @@ func (s *Store) maintainDamage() error {
 
 // Scrub checks the next records of the log against their checksums, if that is due, and
 // adds those that fail to the damaged set. It holds no lock while it reads. One goroutine calls it.
-// It also reads the files again that a salvage could not read.
 func (s *Store) Scrub(now time.Time) error {
-	if s.rebuild.IsRereadDue(now) {
-		if err := s.salvageUnreadable(); err != nil {
-			return err
-		}
-	}
 	view := s.View()
 	if !s.scrubber.IsStarted() {
 		progress, err := s.GetSetting(scrubSetting)
@@ -128,9 +122,6 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	if s.View().SnapshotCount != view.SnapshotCount {
 		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
 	}
-	if err == nil {
-		s.clearIndexSuspicion()
-	}
 	return result, err
 }
 
@@ -143,7 +134,7 @@ func (s *Store) verifyRecords(ctx context.Context, result *Verification) error {
 		err = nil
 	}
 	if err == nil {
-		err = errors.Join(s.checkOrphanFiles(), s.checkJournal(ctx))
+		err = s.checkJournal(ctx)
 	}
 	if errors.Is(err, ErrDamaged) {
 		result.AddProblem(err)

@@ -41,8 +41,8 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 		if more, err := s.removeStoredCopies(progress); more || err != nil {
 			return err == nil, err
 		}
-		s.eraseUnreadable()
-		s.hasUnerasedDirectories.Store(s.eraseReplacedDirectories() != nil)
+		s.isErasureIncomplete.Store(true)
+		s.eraseOtherFiles()
 		progress.isCompacting = true
 	}
 	s.space.copyMutex.Lock()
@@ -65,10 +65,15 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 
 // RetryErasure repeats the removals that have failed. It reports whether no file remains that Erase should have removed.
 func (s *Store) RetryErasure() (isComplete bool) {
-	if s.hasUnerasedDirectories.Load() {
-		s.hasUnerasedDirectories.Store(s.eraseReplacedDirectories() != nil)
+	s.eraseOtherFiles()
+	return s.index.RetryRemovals() && !s.isErasureIncomplete.Load() && s.retired.IsEmpty()
+}
+
+// eraseOtherFiles erases what is outside the store, if that is due.
+func (s *Store) eraseOtherFiles() {
+	if s.isErasureIncomplete.Load() {
+		s.isErasureIncomplete.Store(errors.Join(s.eraseRetired(), s.eraseReplacedDirectories()) != nil)
 	}
-	return s.index.RetryRemovals() && !s.hasUnerasedFiles.Load() && !s.hasUnerasedDirectories.Load() && !s.hasRetainedIndex()
 }
 
 // removeStoredCopies does one step of the part of Erase that precedes the compaction.

@@ -26,7 +26,7 @@ type recordFiles struct {
 // loadRecordFiles omits a file that is absent or damaged, and returns any other read error.
 func (s *Store) loadRecordFiles() error {
 	s.recordFiles.records = make(map[string][]byte)
-	for _, name := range []string{layout.FleetFileName, staleFleetFileName, layout.HolesFileName} {
+	for _, name := range []string{layout.FleetFileName, staleFleetFileName} {
 		data, err := fileutil.ReadFile(s.retryFS, s.directory.Join(name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
 			return fmt.Errorf("read %s: %w", name, err)
@@ -52,14 +52,6 @@ func (s *Store) ReadFleetRecord() (record []byte, isStale bool) {
 // WriteFleetRecord replaces the record atomically and durably. Calls must not overlap.
 func (s *Store) WriteFleetRecord(record []byte) error {
 	return s.writeRecordFile(layout.FleetFileName, record)
-}
-
-// ReadHoleRecord returns the argument of the last WriteHoleRecord, or nil if the file is absent or damaged. It survives a rebuild of the index.
-func (s *Store) ReadHoleRecord() []byte { return s.readRecordFile(layout.HolesFileName) }
-
-// WriteHoleRecord replaces the record atomically and durably. Calls must not overlap.
-func (s *Store) WriteHoleRecord(record []byte) error {
-	return s.writeRecordFile(layout.HolesFileName, record)
 }
 
 func (s *Store) readRecordFile(name string) []byte {

@@ -36,16 +36,16 @@ type unmergedRun struct {
 	mergedCount, storedCount uint64
 }
 
-func (s *Store) openJournal() (err error) {
-	if s.journal = s.options.Journal; s.journal == nil {
-		s.journal, err = journal.Open(s.retryFS, s.options.Directory)
+func (d *dataDirectory) openJournal() (err error) {
+	if d.journal = d.options.Journal; d.journal == nil {
+		d.journal, err = journal.Open(d.retryFS, d.options.Directory)
 	}
 	return err
 }
 
-func (s *Store) closeJournal() {
-	if s.journal != nil && s.options.Journal == nil {
-		_ = s.journal.Close() // Each acknowledged write is durable, and the next start reads the open segments.
+func (d *dataDirectory) closeJournal() {
+	if d.journal != nil && d.options.Journal == nil {
+		_ = d.journal.Close() // Each acknowledged write is durable, and the next start reads the open segments.
 	}
 }
 

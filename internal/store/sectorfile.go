@@ -30,11 +30,11 @@ type sectorFile struct {
 
 // loadSectorFile reads the file name, which may be absent or have a bad sector, and extends it to sectorFileBytes.
 func (s *Store) loadSectorFile(name string) (sectorFile, error) {
-	content, err := fileutil.ReadFile(s.retryFS, s.directory.Join(name))
+	content, err := fileutil.ReadFile(s.retryFS, s.storeDirectory.Join(name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
 		return sectorFile{}, err
 	}
-	f := sectorFile{directory: s.directory, name: name, content: content}
+	f := sectorFile{directory: s.storeDirectory, name: name, content: content}
 	if len(content) < sectorFileBytes {
 		_ = f.writeAt(make([]byte, sectorFileBytes-len(content)), len(content)) // A full disk must not fail a start. The next write repeats this one.
 		f.close()

@@ -2,37 +2,23 @@ package store
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// DropStaged removes all staged blocks and orphans, and returns the number of the former. It first carries this device's writes among them.
+// DropStaged removes all staged blocks, and returns their number. It first carries this device's writes among them.
 func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	droppedCount = s.View().StagedCount
-	if err := s.CarryOrphans(false); err != nil {
+	if err := s.commitDurably(s.carryAndDropStaging); err != nil {
 		return 0, err
-	}
-	if err := s.RemoveOrphans(); err != nil {
-		return 0, err
-	}
-	if err = errors.Join(s.withCommitLock(s.carryAndDropStaging), s.Sync()); err != nil {
-		return 0, err
-	}
-	// The rebuild repeats a failed copy.
-	if err := s.refreshStagedCopy(true); err != nil {
-		s.options.Logger.Warn("cannot update the copy of the staged blocks for the due rebuild", "error", err)
 	}
 	return droppedCount, nil
 }
 
-// carryAndDropStaging empties the staging area, after it has carried the result of isOwnWrite. With a discarded index
-// it carries the blocks of other devices too, which continue that index and may be the last copy. The caller holds commitMutex.
+// carryAndDropStaging empties the staging area, after it has carried the result of isOwnWrite. The caller holds commitMutex.
 func (s *Store) carryAndDropStaging() error {
-	paths, listError := s.ListDiscardedIndexes()
 	for cursor := uint64(0); ; {
 		p, err := s.ReadStaged(&cursor)
 		if err != nil {
@@ -41,11 +27,8 @@ func (s *Store) carryAndDropStaging() error {
 		if p == nil {
 			return s.dropStaging()
 		}
-		var lookupError error
-		carriers, err := p.ListCarriers(func(i int) bool {
-			return s.isOwnWrite(&p.Blocks[i], &lookupError) || (len(paths) > 0 || listError != nil) && !s.isOwn(&p.Blocks[i])
-		})
-		if err = errors.Join(err, lookupError); err == nil {
+		carriers, err := p.ListCarriers(func(i int) bool { return s.isOwnWrite(&p.Blocks[i]) })
+		if err == nil {
 			_, err = s.carryUnmerged(carriers)
 		}
 		if err != nil {
@@ -70,18 +53,10 @@ func (s *Store) dropStaging() error {
 	return err
 }
 
-// isOwnWrite reports whether this device has written content, and has not given it up. A wiped or restored device receives
-// such blocks from a peer, so no orphan file has them, and that peer may be gone. It joins a failure with *lookupError.
-func (s *Store) isOwnWrite(content *block.Block, lookupError *error) bool {
-	return s.isOwn(content) && slices.ContainsFunc(content.Operations, func(operation block.Operation) bool { return !operation.Purged }) &&
-		!s.isGivenUp(s.GetLatestView().Replication.Outbox, content.Dot, lookupError)
-}
-
-// selectOwnWrites returns the blocks of p, whose keys are decoded, for which isOwnWrite holds, or nil.
-func (s *Store) selectOwnWrites(p *pack.Pack) (*pack.Pack, error) {
-	var lookupError error
-	own, err := p.Select(func(i int) bool { return s.isOwnWrite(&p.Blocks[i], &lookupError) })
-	return own, errors.Join(err, lookupError)
+// isOwnWrite reports whether this device has written content. A wiped or restored device receives
+// such blocks from a peer, so the journal lacks them, and that peer may be gone.
+func (s *Store) isOwnWrite(content *block.Block) bool {
+	return s.isOwn(content) && slices.ContainsFunc(content.Operations, func(operation block.Operation) bool { return !operation.Purged })
 }
 
 // ListStagedOwnWrites returns the tips, within each pack, of this device's staged writes.
@@ -92,7 +67,7 @@ func (s *Store) ListStagedOwnWrites(ctx context.Context) (tips []block.Ref, err 
 		if p == nil || err != nil {
 			return tips, err
 		}
-		if p, err = s.selectOwnWrites(p); err != nil {
+		if p, err = p.Select(func(i int) bool { return s.isOwnWrite(&p.Blocks[i]) }); err != nil {
 			return nil, err
 		}
 		for i := 0; p != nil && i < p.Len(); i++ {

@@ -9,7 +9,7 @@
 // published after the fsync.
 //
 // This package orders commits, fsyncs and checkpoints. Its subpackages hold the parts: mergelog the files,
-// state the memtables and reads, frontier, causal and staging the sync position, recovery the handling of damage,
+// state the memtables and reads, frontier, causal and staging the sync position, recovery the search for damage, retirement the retired stores,
 // valuecache the recent values, archive the backups, migration the earlier formats, and layout and keyspace the names on disk.
 package store
 
@@ -17,7 +17,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -33,6 +32,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/retirement"
 	"github.com/norvane/dagkv/internal/store/staging"
 	"github.com/norvane/dagkv/internal/store/state"
 	"github.com/norvane/dagkv/internal/store/valuecache"
@@ -42,7 +42,7 @@ import (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// Author is the name under which this device writes. A salvage keeps its unmerged blocks as orphans.
+	// Author is the name under which this device writes.
 	Author string
 	// IsRelay tells a migration that the writes of this device are on a relay already.
 	IsRelay bool
@@ -61,10 +61,8 @@ type Options struct {
 	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
 	LiveCacheBytes int
 	Logger         *slog.Logger
-	// Now dates the blocks that a salvage or a snapshot finds missing.
+	// Now dates the blocks that a rebuild or a snapshot finds missing.
 	Now func() time.Time
-	// KeepsUnreadableIndex makes Open fail if it cannot open an index that has state which the log lacks, instead of rebuilding it.
-	KeepsUnreadableIndex bool
 	// Random supplies the random part of each new writer.
 	Random func() uint64
 }
@@ -113,15 +111,15 @@ type MergeHook func(merged *LogPack, source any)
 
 // Store is one replica. Its methods are safe for concurrent use, except Close.
 type Store struct {
-	options   Options
-	directory layout.Directory
-	retryFS   *recovery.RetryFS
-	lock      io.Closer
-	files     mergelog.Files
-	log       *mergelog.Reader
-	journal   *journal.Journal
-	index     *index.DB
-	state     *state.DB
+	*dataDirectory
+	// generation counts the stores that this one has replaced. storeDirectory has its log, its index and its value cache.
+	generation     uint64
+	storeDirectory layout.Directory
+	retired        *retirement.Set
+	files          mergelog.Files
+	log            *mergelog.Reader
+	index          *index.DB
+	state          *state.DB
 	// indexDirectory is set before the index opens.
 	indexDirectory layout.Directory
 	// valueCache is nil until the index is open.
@@ -145,10 +143,6 @@ type Store struct {
 
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
-	// savedHoleHeads is the content of layout.HoleHeadsFileName, or nil if that is unknown.
-	savedHoleHeads []byte
-	// unsavedHoleHeads is the content of a failed write of that file, or nil. It changes under commitMutex.
-	unsavedHoleHeads atomic.Pointer[[]byte]
 	// droppedFillEnd is the end of the last hole whose fill was dropped. Filling it again would keep a restaging from ending.
 	droppedFillEnd uint64
 	// decodingCredit is the uncompressed size of the packs that cacheValues may still decode.
@@ -169,9 +163,6 @@ type Store struct {
 	// writeError is the last storage failure, until a commit succeeds.
 	writeError                      atomic.Pointer[error]
 	mergedCount, stagedSkippedCount atomic.Uint64
-	// discardMutex serializes requireIndexDiscard, and guards copiedCounters: those of the staging area at the last staged copy, or nil after a drop.
-	discardMutex   sync.Mutex
-	copiedCounters *staging.Counters
 	// localWriter is the writer of lastLocal.
 	localWriter atomic.Uint64
 	// observedClock is the Unix time in milliseconds of the last ObserveClock, or 0. hasClockJumped holds until the next write.
@@ -184,37 +175,19 @@ type Store struct {
 	releasedFile sectorFile
 	// discardedTails await their erasure. checkpointMutex guards them.
 	discardedTails []*mergelog.DiscardedTail
-	rebuild        *recovery.Rebuild
-	discarded      discardedLog
-	retained       retainedIndexes
+	rebuild        rebuildState
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
-	hasOrphans     atomic.Bool
-	isIndexSuspect atomic.Bool
-	// hasUnreadableOrphans says that a read of the orphan files has skipped a bad sector.
-	hasUnreadableOrphans atomic.Bool
-	// disposableNames has the arguments of OpenDisposableDirectory as its keys.
-	disposableNames sync.Map
-	// hasUnerasedDirectories says that a replaced directory has outlasted the last erasure.
-	hasUnerasedDirectories atomic.Bool
-	// hasUnerasedFiles says that a file with read errors has outlasted an erasure.
-	hasUnerasedFiles atomic.Bool
-	// unerasedTime is the Unix time in nanoseconds since which it has, or 0 if that is not saved.
-	unerasedTime atomic.Int64
 	// releasedEnd follows the log positions of the files that ReleaseOldestFile has removed.
 	releasedEnd atomic.Uint64
 	recordFiles recordFiles
-	// inheritedOutbox is that of the store whose Rebuild has opened this one.
-	inheritedOutbox Outbox
-	copies          copyState
-	damage          recovery.DamageSet
-	scrubber        recovery.Scrubber
-	holeRereads     recovery.RereadSchedule
-	space           spaceState
+	damage      recovery.DamageSet
+	scrubber    recovery.Scrubber
+	holeRereads recovery.RereadSchedule
+	space       spaceState
 	// carryMutex is taken before commitMutex.
 	carryMutex sync.Mutex
 
-	migration    migrationState
 	writes       writeQueue
 	own          ownBlocks
 	verification verificationCache
@@ -246,7 +219,7 @@ func (s *Store) MergedCount() uint64 { return s.mergedCount.Load() }
 
 // WriteError returns the failure of the last commit or fsync, or damage to the index, or nil.
 func (s *Store) WriteError() error {
-	if cause := s.rebuild.GetCause(); cause != nil {
+	if cause := s.rebuild.getCause(); cause != nil {
 		return cause
 	}
 	if err := s.writeError.Load(); err != nil {
@@ -270,7 +243,7 @@ func (s *Store) closeFiles() error {
 	s.background.stop()
 	_ = s.maintainDamage() // Otherwise the next run finds the damage again.
 	s.saveIndexDamage()
-	err := errors.Join(s.Sync(), s.refreshStagedCopy(false))
+	err := s.Sync()
 	s.sealLog()
 	s.valueCache.Close()
 	return errors.Join(err, s.state.CloseScanners(), s.writer.Close(), s.index.Close())

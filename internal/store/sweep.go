@@ -6,7 +6,6 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
-	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
@@ -30,8 +29,8 @@ func (s *Store) sweepStaging() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// The merge writes the blocks a second time. A salvage needs no admission, since it removes each file that it has read.
-	if record != nil && record.Merged != nil && s.rebuild.GetPhase() != recovery.PhaseIngest {
+	// The merge writes the blocks a second time.
+	if record != nil && record.Merged != nil {
 		if err := s.AdmitRemoteBytes(int64(len(record.Merged.Payload)), 0, SpaceCritical); err != nil {
 			return false, fmt.Errorf("merge staged blocks: %w", err)
 		}

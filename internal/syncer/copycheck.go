@@ -133,7 +133,7 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 // A tablet keeps no history, so only a relay is told of a fill, and only until it has refused the missing blocks.
 func (s *Session) needsMergedBlocks() bool {
 	r := s.replica
-	if r.store.CountDamaged() > 0 || r.store.HasDamagedIndex() || r.store.IsIndexSuspect() {
+	if r.store.CountDamaged() > 0 || r.store.HasDamagedIndex() {
 		return true
 	}
 	return s.peer.IsRelay && r.keepsAllHistory() &&

@@ -105,7 +105,7 @@ func (r *Replica) maintainErasure(ctx context.Context, now time.Time) (more bool
 	if isRemoved := e.removals.RetryRemovals(); r.store.RetryErasure() && isRemoved {
 		e.incompleteSince = time.Time{}
 	} else {
-		e.incompleteSince = cmp.Or(e.incompleteSince, r.store.GetUnerasedTime(), wallTime)
+		e.incompleteSince = cmp.Or(e.incompleteSince, wallTime)
 		deadline := e.incompleteSince.Add(erasureGracePeriod).UnixNano()
 		overdueAt = min(cmp.Or(overdueAt, deadline), deadline)
 	}

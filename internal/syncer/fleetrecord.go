@@ -23,8 +23,6 @@ type fleetRecord struct {
 	savedAt time.Time
 	// hasRollbackMarker mirrors the store's marker, which exists from a reported rollback until the ready state is durable again.
 	hasRollbackMarker bool
-
-	holes holeRecord
 }
 
 // MarkRestored makes the next replica on a copied or rolled-back store recovering, and makes it wait for every relay.
@@ -62,7 +60,7 @@ func (r *Replica) chooseSalvagedState() (store.Setting, error) {
 	}
 	// A relay has lost its device table too, and must get the marks of the tablets from the other relays.
 	needsDevices := r.config.IsRelay && len(record.SourceRelays) > 0
-	if r.store.IsRebuiltWhole() && r.store.View().BlockCount >= record.Mark.MergedCount && r.areMerged(r.readHoleRecord()) && !needsDevices {
+	if r.store.IsRebuiltWhole() && r.store.View().BlockCount >= record.Mark.MergedCount && !needsDevices {
 		return makeStateSetting(readiness.Durable{State: StateReady, Epoch: record.Mark.Epoch}, r.config.RunID), nil
 	}
 	// A further rebuild must not take the salvaged log for the one that was served.
@@ -90,9 +88,6 @@ func (r *Replica) saveRecord(now time.Time) {
 	next := f.current
 	needsMarker := (f.isRolledBack || f.hasRollbackMarker) && !isReady
 	r.mutex.Unlock()
-	if isReady {
-		r.saveHoleRecord(now)
-	}
 	// On a full disk the marker is the only durable evidence of the rollback, since every write below fails.
 	if needsMarker != f.hasRollbackMarker && r.store.SetRollbackMarker(needsMarker) == nil {
 		f.hasRollbackMarker = needsMarker

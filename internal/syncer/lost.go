@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -15,8 +14,6 @@ const (
 	refusalGracePeriod = 20 * time.Second
 	// relayContactLifetime is how long a node counts as in reach of a relay after it has left that relay's tree. It outlasts a reconnect.
 	relayContactLifetime = 10 * time.Second
-	// offerGracePeriod is how long local writes stay invisible while a peer offers their missing ancestor and does not deliver it.
-	offerGracePeriod = unreadableGracePeriod + 2*deliveryTimeout
 	// unofferedGracePeriod is how long a missing block that no peer offers counts as a fault.
 	unofferedGracePeriod = 10 * time.Minute
 )
@@ -65,50 +62,12 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 		}
 		// A rebuilt tablet serves nothing until it has heard from the relays.
 		if errors.Is(err, store.ErrEffectLost) && record.canRecover {
-			err = r.store.RebuildWithout(damaged, err)
+			r.store.RebuildWithout(err)
+			err = nil
 		}
 		return more && err == nil, err
 	}
 	return false, nil
-}
-
-// hasCaughtUpWithRelays reports whether view has all that the relays have. It needs Replica.mutex.
-func (r *Replica) hasCaughtUpWithRelays(view *store.View) bool {
-	phase := r.readiness.machine.GetPhase()
-	// A node that was forced to be ready has skipped the barrier.
-	return phase == readiness.PhaseRestoringWrites || phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return (s.peer.IsRelay || r.config.IsRelay) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
-	})
-}
-
-// settleOutbox reports whether every intact local write is visible, and every destroyed one reported.
-// Once the node has all that the relays have, it gives up the blocks that the other local writes wait for.
-func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
-	o := &r.orphans
-	r.mutex.Lock()
-	view, phase := r.store.View(), r.readiness.machine.GetPhase()
-	hasCaughtUp := r.hasCaughtUpWithRelays(view)
-	_, knowsRelay := r.devices.table.FindOtherRelay()
-	isDownloading, isOffered := r.isDownloading(), slices.ContainsFunc(r.sessions, (*Session).mayHaveMissingBlock)
-	r.mutex.Unlock()
-	if !hasCaughtUp || view.IsSweeping {
-		return false, nil
-	}
-	if o.caughtUpAt.IsZero() {
-		o.caughtUpAt = now
-	}
-	if isDownloading || isOffered && now.Sub(o.caughtUpAt) < offerGracePeriod {
-		loss, err := r.store.AssessLoss()
-		return err == nil && loss == store.Loss{}, err
-	}
-	err = r.store.CarryOrphans(phase == readiness.PhaseRestoringWrites && knowsRelay && !isOffered)
-	// A count that arrived while its block was an orphan has confirmed nothing, and a truncated writer gets no later one.
-	if !slices.Equal(view.Replication.Outbox, r.store.View().Replication.Outbox) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.repeatConfirmationRequests(now)
-	}
-	return err == nil, err
 }
 
 // updateAbandonedCount counts the missing blocks that have waited long, and that no connected peer has. It takes the mutex itself.
@@ -120,5 +79,5 @@ func (r *Replica) updateAbandonedCount(now time.Time) {
 	if !isOffered && r.store.View().MissingCount > 0 {
 		abandoned = slices.DeleteFunc(r.store.Tips().Missing, func(entry store.MissingBlock) bool { return now.Sub(entry.Since) < unofferedGracePeriod })
 	}
-	r.orphans.abandonedCount.Store(uint64(len(abandoned)))
+	r.abandonedCount.Store(uint64(len(abandoned)))
 }

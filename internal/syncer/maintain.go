@@ -13,11 +13,10 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
 	r.maintainVerificationRecord(now)
-	r.maintainRetainedIndexes(ctx, now)
 	if err := r.maintainJournal(now); err != nil {
 		r.logger.Debug("cannot update the journal yet", "error", err)
 	}
-	hasDiskWork := r.maintainDisk(now)
+	hasDiskWork := r.maintainDisk(ctx, now)
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
 	r.server.TrimSegments()
 	r.mutex.Lock()

@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// The index has the only local copy of the effects of the blocks in holes, and a rebuild discards it. So a node with
+// The index has the only local copy of the effects of the blocks in holes, and a rebuild retires it. So a node with
 // a damaged index prunes no further, and asks each peer whether it has merged the heads of the holes.
 
 // holeQuery is the last such question on a session. Replica.mutex guards it.
@@ -34,8 +34,8 @@ func (q *holeQuery) coversHoles(view *store.View) bool {
 	return q.prunedEnd == view.GetPrunedEnd() && q.horizonEnd == view.Horizon.End
 }
 
-// CanRebuild reports whether the index may be discarded. If the log has holes or is damaged, the
-// index holds state that the log lacks, so the connected peers and recentPeers must have it between them, and the disk must have room to fetch it.
+// CanRebuild reports whether the store may be retired. Unless its log is whole, it serves its intact keys until a catch-up is possible:
+// a ready relay is connected, or ready peers and recentPeers have its holes between them. The disk must have room for the successor.
 func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	r.mutex.Lock()
 	isPruning := r.pruning.isApproved
@@ -43,38 +43,24 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	if isPruning {
 		return false // A step that began before the damage was found may still add a hole.
 	}
-	view := r.store.View()
-	if view.Horizon.End+r.store.CountDamaged() == 0 && !r.store.IsReleased(0) {
-		return true
-	}
-	if !haveMergedHoles(slices.Concat(r.Status(0).Peers, recentPeers), view) {
-		return false
-	}
-	r.mutex.Lock()
-	isUploadStalled := r.uploadStall.observe(r.getLastEventTime(), view.Replication.PeerNumber)
-	r.mutex.Unlock()
-	return r.store.HasRoomAfterRebuild(isUploadStalled)
+	return (r.store.HasWholeLog() || canReplaceHoles(slices.Concat(r.Status(0).Peers, recentPeers), r.store.View())) && r.store.HasRoomToRebuild()
 }
 
-// haveMergedHoles reports whether peers have every block in the holes of view between them.
-func haveMergedHoles(peers []PeerStatus, view *store.View) bool {
+// canReplaceHoles reports whether peers include a ready relay, or have every block in the holes of view between them.
+func canReplaceHoles(peers []PeerStatus, view *store.View) bool {
 	isMerged := make(map[block.Ref]bool)
 	for _, peer := range peers {
-		if peer.hasMergedHoles {
+		if !peer.isReady {
+			continue
+		}
+		if peer.IsRelay || peer.hasMergedHoles {
 			return true
 		}
 		for _, head := range peer.mergedHoleHeads {
 			isMerged[head] = true
 		}
 	}
-	return len(isMerged) > 0 && !slices.ContainsFunc(listHoleHeads(view), func(head block.Ref) bool { return !isMerged[head] })
-}
-
-func listHoleHeads(view *store.View) (heads []block.Ref) {
-	for _, hole := range view.Holes {
-		heads = append(heads, store.ListRefs(hole.Heads)...)
-	}
-	return heads
+	return len(isMerged) > 0 && !slices.ContainsFunc(store.ListHoleHeads(view.History), func(head block.Ref) bool { return !isMerged[head] })
 }
 
 // hasMergedHoles reports whether the peer is known to have every block in the holes of view.
@@ -93,7 +79,7 @@ func (s *Session) askAboutHoles() {
 	}
 	*q = holeQuery{prunedEnd: view.GetPrunedEnd(), horizonEnd: view.Horizon.End, peerDigest: s.offer.latest.Digest, hasAnswer: q.hasAnswer}
 	q.ownDigest = view.Digest()
-	s.sendHoleQueries(listHoleHeads(view))
+	s.sendHoleQueries(store.ListHoleHeads(view.History))
 }
 
 func (s *Session) sendHoleQueries(heads []block.Ref) {

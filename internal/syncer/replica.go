@@ -101,6 +101,9 @@ type Replica struct {
 
 	totals totals
 	ticked tickSignal
+	// isRestoringWrites is the last result of Store.NeedsCarry. abandonedCount is Status.AbandonedBlocks.
+	isRestoringWrites atomic.Bool
+	abandonedCount    atomic.Uint64
 	// withholdsState is set by SetFaults.
 	withholdsState atomic.Bool
 
@@ -116,7 +119,6 @@ type Replica struct {
 	purger                            purger
 	forgetter                         forgetter
 	digester                          stateDigester
-	uploadStall                       uploadStall
 	maintenanceRequests, tickRequests chan struct{}
 
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
@@ -134,7 +136,6 @@ type Replica struct {
 	upload         uploadState
 	repair         repairClient
 	fill           fillClient
-	orphans        orphanState
 	carryover      carryover
 	deltas         deltaTotals
 	gaps           gapTracker
@@ -200,7 +201,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if r.partials, err = transfer.OpenPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
 		return nil, err
 	}
-	if err := r.acceptSalvage(); err != nil {
+	if err := r.acceptRebuild(); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
@@ -210,7 +211,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.updateUploadMeter(now, r.store.View())
 	r.saveRecord(now)
 	r.store.SetMergeHook(r.recordMerge)
-	r.startOrphanPass()
+	r.isRestoringWrites.Store(r.store.NeedsCarry())
 	r.updateHints()
 	return r, nil
 }

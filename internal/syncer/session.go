@@ -93,9 +93,9 @@ type Session struct {
 	repair            repairSession
 	fill              fillSession
 	holeQuery         holeQuery
-	// retainedQueryTime is when maintainRetainedIndexes last asked the peer.
-	retainedQueryTime time.Time
-	deltas            deltaSession
+	// retiredQueryTime is when askAboutRetiredHeads last asked the peer.
+	retiredQueryTime time.Time
+	deltas           deltaSession
 }
 
 // AddSession starts the protocol on a new connection.

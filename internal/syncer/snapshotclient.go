@@ -153,7 +153,7 @@ func (s *Session) endRefusalBackoff(now time.Time) {
 // updateDownload advances the download, and suspends the scheduler while anything needs that.
 func (r *Replica) updateDownload(now time.Time) {
 	pausesFetches := r.snapshotClient.Update(now)
-	r.scheduler.IsSuspended = pausesFetches || r.space.suspendsFetches || r.orphans.suspendsFetches.Load() || r.store.View().IsRestaging
+	r.scheduler.IsSuspended = pausesFetches || r.space.suspendsFetches || r.store.View().IsRestaging
 }
 
 func (r *Replica) reviewSender(now time.Time) {

@@ -355,7 +355,6 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 func (r *Replica) finishDownload(now time.Time) {
 	r.snapshotClient.Finish()
 	r.recordStateMerge(now)
-	r.orphans.isSettled = false
 	for _, s := range r.sessions {
 		// Fetches that ended at a hole can go on at once, and each follower must be asked about the new hole.
 		s.fetch.DelayUntil(now)

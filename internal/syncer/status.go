@@ -73,9 +73,9 @@ type PeerStatus struct {
 	UnreplicatedBlocks     uint64
 	// HasHoleAnswer says that the peer has answered whether it has the state that a rebuild of the index would discard.
 	HasHoleAnswer bool
-	// hasMergedHoles and mergedHoleHeads are the evidence for Replica.CanRebuild.
-	hasMergedHoles  bool
-	mergedHoleHeads []block.Ref
+	// These are the evidence for Replica.CanRebuild.
+	isReady, hasMergedHoles bool
+	mergedHoleHeads         []block.Ref
 }
 
 // MissingStatus describes a missing block.
@@ -107,7 +107,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	}
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
-		status.AbandonedBlocks = min(r.orphans.abandonedCount.Load(), uint64(len(missing)))
+		status.AbandonedBlocks = min(r.abandonedCount.Load(), uint64(len(missing)))
 		for _, entry := range missing[:min(len(missing), maxMissing)] {
 			record := r.gaps.records[entry.Ref()]
 			status.Missing = append(status.Missing, MissingStatus{entry.Hash, entry.Since, record.attempts, record.reportedBy})
@@ -121,6 +121,6 @@ func (s *Session) describePeer(view *store.View) PeerStatus {
 	return PeerStatus{
 		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
 		SharedCount: sharedCount, LagBlocks: view.BlockCount - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + s.offer.latest.SalvagedBlocks,
-		HasHoleAnswer: s.holeQuery.hasAnswer, hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
+		HasHoleAnswer: s.holeQuery.hasAnswer, isReady: s.isPeerReady(), hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
 	}
 }

@@ -30,6 +30,8 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
+	// StoreDirectoryPrefix and a number name the directory of a store that has replaced a retired one.
+	StoreDirectoryPrefix = "store-"
 	// StagedCopyDirectoryName holds this device's staged blocks during a rebuild of the index.
 	StagedCopyDirectoryName = "staged-copy"
 	// UnreadableDirectoryName holds the files that a salvage could not read completely.
@@ -41,7 +43,7 @@ const (
 	NetworkDirectoryName = "network"
 )
 
-// HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
+// HoleHeadsFileName is a file in the directory of an index of store format 3 that has a hole.
 const HoleHeadsFileName = "HEADS"
 
 // ReleasedFileName is a file in the directory of an index. It describes the log files that were removed before their hole was committed.
@@ -84,6 +86,17 @@ func (d Directory) List() ([]string, error) {
 	}
 	slices.Sort(names)
 	return names, err
+}
+
+// MeasureFiles returns the total and the largest size of the files that it can list and inspect.
+func (d Directory) MeasureFiles() (totalBytes, largestBytes int64) {
+	names, _ := d.List()
+	for _, name := range names {
+		if info, err := d.FS.Stat(d.Join(name)); err == nil {
+			totalBytes, largestBytes = totalBytes+info.Size(), max(largestBytes, info.Size())
+		}
+	}
+	return totalBytes, largestBytes
 }
 
 // Contains reports whether the entry name exists.

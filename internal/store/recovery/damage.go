@@ -1,5 +1,5 @@
-// Package recovery finds damage in a store and has the steps that remove it. A damaged pack behind the checkpoint is
-// repaired in place. A damaged index, or a damaged record that the replay needs, is rebuilt from the log.
+// Package recovery finds damage in a store, and repairs a damaged pack behind the checkpoint in place.
+// Package retirement handles all other damage.
 package recovery
 
 import (

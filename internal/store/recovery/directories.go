@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
-	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // ReplacedSuffix follows the name of a directory in that of an empty file, which says that the next of NAME, NAME.1, NAME.2
@@ -50,13 +48,25 @@ func (f *RetryFS) isDamaged(directory layout.Directory, isRecursive bool) (bool,
 	return err != nil, nil
 }
 
+// IsBadSector is fileutil.IsUnreadable, and includes the EBADMSG with which ext4 reports a directory block that fails its checksum.
+func IsBadSector(err error) bool {
+	return fileutil.IsUnreadable(err) || errors.Is(err, syscall.EBADMSG)
+}
+
+// ListEntries is directory.List, and also fails for a damaged directory block, which a listing skips on ext4.
+func ListEntries(directory layout.Directory) ([]string, error) {
+	names, err := directory.List()
+	if _, probeError := directory.Contains("absent"); err == nil && IsBadSector(probeError) {
+		err = probeError
+	}
+	return names, err
+}
+
 // probeDirectory reads the entries of directory, and with isRecursive all entries and inodes below it.
 // It leaves errors other than damage to the directory's user.
 func probeDirectory(directory layout.Directory, isRecursive bool) error {
-	// ext4 reports a directory block that fails its checksum as EBADMSG, to a lookup only. A listing skips that block.
-	isDamage := func(err error) bool { return fileutil.IsUnreadable(err) || errors.Is(err, syscall.EBADMSG) }
 	names, err := directory.List()
-	if isDamage(err) {
+	if IsBadSector(err) {
 		return err
 	}
 	if !isRecursive {
@@ -67,7 +77,7 @@ func probeDirectory(directory layout.Directory, isRecursive bool) error {
 		if err == nil && info.IsDir() {
 			err = probeDirectory(directory.GetChild(name), true)
 		}
-		if isDamage(err) {
+		if IsBadSector(err) {
 			return err
 		}
 	}
@@ -75,8 +85,8 @@ func probeDirectory(directory layout.Directory, isRecursive bool) error {
 }
 
 // ReplaceIfDamaged is FindReplaceable, after it has durably replaced a damaged directory.
-func (f *RetryFS) ReplaceIfDamaged(name string, logger *slog.Logger) (Replaceable, error) {
-	found, err := FindReplaceable(f.root, name)
+func (f *RetryFS) ReplaceIfDamaged(parent layout.Directory, name string, logger *slog.Logger) (Replaceable, error) {
+	found, err := FindReplaceable(parent, name)
 	if err != nil {
 		return found, err
 	}
@@ -86,34 +96,22 @@ func (f *RetryFS) ReplaceIfDamaged(name string, logger *slog.Logger) (Replaceabl
 		if marker, createError := f.root.FS.Create(found.Current.Path+ReplacedSuffix, vfs.WriteCategoryUnspecified); createError == nil {
 			logger.Error("a directory is unreadable, so an empty one replaces it", "directory", found.Current.Path)
 			_ = marker.Close() // It has no content.
-			found, err = FindReplaceable(f.root, name)
+			found, err = FindReplaceable(parent, name)
 		}
 	}
 	if err == nil && len(found.Replaced) > 0 {
-		err = f.root.Sync() // An earlier call may have ended before this fsync.
+		err = parent.Sync() // An earlier call may have ended before this fsync.
 	}
 	return found, err
 }
 
 // OpenDisposable is ReplaceIfDamaged for a directory whose earlier content is obsolete. It removes that once all of it is readable.
-func (f *RetryFS) OpenDisposable(name string, logger *slog.Logger) (layout.Directory, error) {
-	found, err := f.ReplaceIfDamaged(name, logger)
+func (f *RetryFS) OpenDisposable(parent layout.Directory, name string, logger *slog.Logger) (layout.Directory, error) {
+	found, err := f.ReplaceIfDamaged(parent, name, logger)
 	for _, replaced := range found.Replaced {
 		if err == nil && probeDirectory(replaced, true) == nil {
 			_ = replaced.RemoveAll() // The next start tries again.
 		}
 	}
 	return found.Current, err
-}
-
-// KeepReplacedCopies passes the copy files of the replaced directories that have become readable to DrainUnreadable.
-func (r *Rebuild) KeepReplacedCopies(copies Replaceable) {
-	for _, replaced := range copies.Replaced {
-		names, _ := replaced.List() // The next start tries again.
-		for _, name := range names {
-			if mergelog.IsCopyFile(name) {
-				_ = r.keepUnreadable(mergelog.Files{Directory: replaced}, name, math.MaxInt64) // Likewise.
-			}
-		}
-	}
 }

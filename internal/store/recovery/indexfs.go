@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -45,4 +46,28 @@ func (f indexFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		f.reportDamage(err)
 	}
 	return count, err
+}
+
+// watchedFS also reports the bad sectors of directories and inodes.
+type watchedFS struct{ indexFS }
+
+// WatchBadSectors returns fileSystem, and calls report when a listing, an Open or a read meets a bad sector.
+func WatchBadSectors(fileSystem vfs.FS, report func()) vfs.FS {
+	return watchedFS{indexFS{fileSystem, func(err error) {
+		if IsBadSector(err) {
+			report()
+		}
+	}}}
+}
+
+func (f watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.indexFS.Open(name, options...)
+	f.reportDamage(err)
+	return file, err
+}
+
+func (f watchedFS) List(directory string) ([]string, error) {
+	names, err := ListEntries(layout.Directory{FS: f.FS, Path: directory})
+	f.reportDamage(err)
+	return names, err
 }

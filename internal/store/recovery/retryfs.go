@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
@@ -86,9 +88,7 @@ func retryRead[T any](f *RetryFS, read func() (T, error)) (T, error) {
 // isDiskReadable prefers the files of a page or more, since f2fs and btrfs keep a smaller one in its cached inode.
 func (f *RetryFS) isDiskReadable() bool {
 	failureCount := 0
-	for _, directoryName := range []string{layout.IndexDirectoryName, layout.LogDirectoryName, layout.SalvageDirectoryName} {
-		found, _ := FindReplaceable(f.root, directoryName) // Any directory on this disk will do.
-		directory := found.Current
+	for _, directory := range f.listProbedDirectories() {
 		names, _ := directory.List() // The other files decide.
 		for _, name := range names {
 			if failureCount == maxProbedFiles {
@@ -109,6 +109,18 @@ func (f *RetryFS) isDiskReadable() bool {
 	}
 	err := fileutil.ProbeFile(f.root.FS, f.root.Join(layout.FormatFileName))
 	return err == nil || errors.Is(err, fs.ErrNotExist)
+}
+
+// listProbedDirectories starts with that of the control files, which are far from the files of a store.
+func (f *RetryFS) listProbedDirectories() []layout.Directory {
+	directories := []layout.Directory{f.root.GetChild(control.DirectoryName)}
+	names, _ := f.root.List() // The other directories decide.
+	for _, name := range append(names, "") {
+		if name == "" || strings.HasPrefix(name, layout.StoreDirectoryPrefix) {
+			directories = append(directories, f.root.GetChild(name).GetChild(layout.IndexDirectoryName), f.root.GetChild(name).GetChild(layout.LogDirectoryName))
+		}
+	}
+	return directories
 }
 
 type retryFile struct {

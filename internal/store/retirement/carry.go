@@ -1,0 +1,137 @@
+package retirement
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/staging"
+	"github.com/norvane/dagkv/internal/store/state"
+)
+
+// maxVersionBatch limits the versions of one commit.
+const maxVersionBatch = 512
+
+// watchIndex returns tables with reads that set isIndexUnreadable if they fail.
+func (r *retiredStore) watchIndex(tables layout.Directory) layout.Directory {
+	tables.FS = recovery.WatchBadSectors(tables.FS, func() { r.isIndexUnreadable = true })
+	return tables
+}
+
+// visitOwnStaged calls visit for this device's staged blocks, which a peer that is gone may have sent. Peers send those of other devices again.
+func (r *retiredStore) visitOwnStaged(ctx context.Context, visit func(*pack.Pack) error) error {
+	found, _ := recovery.FindReplaceable(r.directory, layout.IndexDirectoryName) // After a failure, no table is listed either.
+	if r.isLeftover || r.hasUnlistedFiles && len(r.files) == 0 && len(r.indexes) == 0 {
+		return nil
+	}
+	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), func(p *pack.Pack) error {
+		own, err := p.Select(func(i int) bool { return r.set.successor.IsOwn(&p.Blocks[i]) })
+		if own == nil || err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		return visit(own)
+	})
+	if recovery.IsBadSector(err) && (r.hasUnlistedFiles || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })) {
+		r.isIndexUnreadable, err = true, nil
+	}
+	return err
+}
+
+// restoreStaged durably stages this device's staged blocks in the successor, once.
+func (r *retiredStore) restoreStaged(ctx context.Context) error {
+	if r.isStagedRestored {
+		return nil
+	}
+	r.stagedTips = nil
+	err := r.set.successor.RunDurably(func() error {
+		return r.visitOwnStaged(ctx, func(own *pack.Pack) error {
+			statuses, err := r.set.successor.Merge(own, !r.set.successor.WasCarried(r.generation))
+			r.stagedTips.addUnsafe(own, statuses)
+			return err
+		})
+	})
+	r.isStagedRestored = err == nil
+	return err
+}
+
+// carry durably carries the unsafe blocks and the intact versions, and reports what damage has destroyed.
+func (r *retiredStore) carry(ctx context.Context) error {
+	if r.isCarried || r.isWhole {
+		return nil
+	}
+	successor := r.set.successor
+	var blockCount, versionCount int
+	var hasSkippedDamage bool
+	carryPack := func(p *pack.Pack) error {
+		count, err := successor.Carry(p)
+		blockCount += count
+		return err
+	}
+	if err := successor.RunDurably(func() (err error) {
+		for i := 0; i < len(r.files) && err == nil; i++ {
+			if !r.files[i].isSafe {
+				err = r.files[i].visitPacks(ctx, func(p *mergelog.Pack) error { return carryPack(p.Pack) })
+			}
+		}
+		if err == nil && len(r.stagedTips) > 0 {
+			err = r.visitOwnStaged(ctx, carryPack)
+		}
+		if err == nil && len(r.indexes) > 0 && !r.isIndexSafe {
+			versionCount, hasSkippedDamage, err = r.carryVersions(ctx)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	entry, isKnown := r.set.holes.findEntry(r.generation)
+	areHolesMerged, err := successor.AreMerged(entry.heads)
+	hasUnmerged := slices.ContainsFunc(r.files, (*logFile).hasUnmerged)
+	// An unmerged block has lost an ancestor, unless that is in a hole, whose effects the index has supplied.
+	isLoss := areHolesMerged && hasUnmerged && (isKnown || len(r.indexes) == 0 || hasSkippedDamage) || !areHolesMerged && (hasSkippedDamage || len(r.indexes) == 0)
+	if err == nil && !successor.WasCarried(r.generation) {
+		err = successor.MarkCarried(r.generation, isLoss && !r.isLeftover, blockCount)
+	}
+	if err != nil {
+		return err
+	}
+	if blockCount+versionCount > 0 {
+		r.set.logger.Warn("writes that only a retired store had were written again", "blocks", blockCount, "versions", versionCount, "directory", r.directory.Path)
+	}
+	for _, file := range r.files {
+		file.isSafe = true
+	}
+	hasEveryBlock := isKnown && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
+	r.isCarried, r.isIndexSafe = true, r.isIndexSafe || !r.isIndexUnreadable || hasEveryBlock
+	return nil
+}
+
+func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, hasSkippedDamage bool, err error) {
+	var batch []state.IntactVersion
+	var batchBytes int
+	commitBatch := func() error {
+		count, err := r.set.successor.CarryVersions(batch)
+		carriedCount, batch, batchBytes = carriedCount+count, nil, 0
+		return errors.Join(err, ctx.Err())
+	}
+	var paths []string
+	for _, tables := range r.indexes {
+		paths = append(paths, tables.Path)
+	}
+	hasSkippedDamage, readError := state.VisitIntactVersions(r.watchIndex(r.directory).FS, paths, func(version state.IntactVersion) bool {
+		version.Author, version.Value, version.Names.Names = bytes.Clone(version.Author), bytes.Clone(version.Value), slices.Clone(version.Names.Names)
+		batch, batchBytes = append(batch, version), batchBytes+len(version.Value)+len(version.Names.Names)
+		if len(batch) == maxVersionBatch || batchBytes >= pack.TargetBytes {
+			err = commitBatch()
+		}
+		return err == nil
+	})
+	if err = errors.Join(err, readError); err == nil {
+		err = commitBatch()
+	}
+	return carriedCount, hasSkippedDamage, err
+}

@@ -1,0 +1,239 @@
+package retirement
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/state"
+)
+
+// retiredStore is the remaining files of one generation. Set.mutex guards it.
+type retiredStore struct {
+	set        *Set
+	generation uint64
+	directory  layout.Directory
+	// isLeftover says that the store is the current one, and that only the files which an earlier release has set aside in it are retired.
+	isLeftover bool
+
+	// entries are the names in directory that remain to be removed. files and indexes are in those.
+	entries []string
+	files   []*logFile
+	indexes []layout.Directory
+	// hasUnlistedFiles says that the listing of a directory has failed.
+	hasUnlistedFiles bool
+
+	// isStagedRestored says that restoreStaged has run. stagedTips are the blocks that it could not keep.
+	isStagedRestored bool
+	stagedTips       tipSet
+	// isIndexSafe says that the successor or a peer has the content of the indexes. isIndexUnreadable says that a read of them has failed.
+	isIndexSafe, isIndexUnreadable bool
+	// isWhole says that the successor has every block. isCarried says that it has the effects of all that was readable.
+	isWhole, isCarried bool
+}
+
+// listFiles starts again from the content of the disk.
+func (r *retiredStore) listFiles() error {
+	*r = retiredStore{set: r.set, generation: r.generation, directory: r.directory, isLeftover: r.isLeftover}
+	names, err := r.listDirectory(r.directory)
+	current, findError := recovery.FindReplaceable(r.directory, layout.IndexDirectoryName)
+	if r.isLeftover {
+		err = errors.Join(err, findError)
+	}
+	for _, name := range names {
+		child := r.directory.GetChild(name)
+		isRetired := logEntry.MatchString(name) || indexEntry.MatchString(name) || cacheEntry.MatchString(name) || otherEntry.MatchString(name)
+		if r.isLeftover {
+			isRetired = name != layout.LogDirectoryName && !strings.HasPrefix(name, layout.CopyDirectoryName) && logEntry.MatchString(name) ||
+				indexEntry.MatchString(name) && child != current.Current
+		}
+		if !isRetired {
+			continue
+		}
+		if r.entries = append(r.entries, name); indexEntry.MatchString(name) {
+			r.indexes = append(r.indexes, child)
+		} else if logEntry.MatchString(name) {
+			fileNames, listError := r.listDirectory(child)
+			err = errors.Join(err, listError)
+			for _, fileName := range fileNames {
+				r.files = append(r.files, &logFile{files: mergelog.Files{Directory: child}, name: fileName})
+			}
+		}
+	}
+	// The other directories have the end of the log, or copies.
+	slices.SortStableFunc(r.files, func(a, b *logFile) int { return r.getMergeOrder(a) - r.getMergeOrder(b) })
+	if r.generation > 0 {
+		r.entries = append(r.entries, ".")
+	}
+	r.hasUnlistedFiles = r.hasUnlistedFiles || err != nil
+	return err
+}
+
+func (r *retiredStore) getLog() mergelog.Files {
+	return mergelog.Files{Directory: r.directory.GetChild(layout.LogDirectoryName)}
+}
+
+func (r *retiredStore) getMergeOrder(file *logFile) int {
+	if file.files == r.getLog() {
+		return 0
+	}
+	return 1
+}
+
+func (r *retiredStore) listDirectory(directory layout.Directory) ([]string, error) {
+	names, err := recovery.ListEntries(directory)
+	if recovery.IsBadSector(err) {
+		r.hasUnlistedFiles, err = true, nil
+	}
+	return names, err
+}
+
+func (r *retiredStore) isRemoved() bool { return len(r.entries) == 0 && !r.hasUnlistedFiles }
+
+func (r *retiredStore) needsCarry() bool {
+	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+}
+
+// mergeNextFile merges the first file that is due, and reports whether there is one.
+func (r *retiredStore) mergeNextFile(ctx context.Context) (hasMerged bool, err error) {
+	index := slices.IndexFunc(r.files, func(file *logFile) bool { return file.isMergeDue(r.set.successor) })
+	if index < 0 {
+		return false, nil
+	}
+	return true, r.files[index].merge(ctx, r.set.successor)
+}
+
+func (r *retiredStore) scheduleUnmergedFiles() {
+	for _, file := range r.files {
+		file.isScanned = file.isScanned && !file.hasUnmerged()
+	}
+}
+
+// checkWhole sets isWhole. A provisional successor has only blocks of this log, so an equal length proves an equal set.
+func (r *retiredStore) checkWhole() error {
+	var end uint64
+	for _, file := range r.files {
+		if end = max(end, file.end); !file.isSafe {
+			return nil
+		}
+	}
+	if r.hasUnlistedFiles || r.isLeftover || r.set.successor.LatestEnd() < end || !r.isStagedRestored || len(r.stagedTips) > 0 || !r.getLog().HasIntactTail() {
+		return nil
+	}
+	entry, isKnown := r.set.holes.findEntry(r.generation)
+	if !isKnown {
+		r.isWhole = !slices.ContainsFunc(r.indexes, r.mayHaveHoles) && !slices.Contains(r.entries, layout.HolesFileName)
+		return nil
+	}
+	var err error
+	r.isWhole, err = r.set.successor.AreMerged(entry.heads)
+	return err
+}
+
+// mayHaveHoles is for an index of a backup or of an earlier release, which has no entry in the HoleRecord.
+func (r *retiredStore) mayHaveHoles(tables layout.Directory) bool {
+	names, err := tables.List()
+	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+	return err != nil || slices.Contains(names, layout.HoleHeadsFileName) || hasTables && !state.IsDerivedFromLog(tables, r.set.successor.LatestEnd())
+}
+
+// releaseConfirmed marks the files as safe whose heads are all confirmed or merged, and returns the other heads.
+func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirmed []block.Ref) {
+	if !r.isStagedRestored || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isScanned }) {
+		return nil
+	}
+	areConfirmed := func(heads []block.Ref) bool {
+		count := len(unconfirmed)
+		for _, head := range heads {
+			if !confirmed[head] {
+				unconfirmed = append(unconfirmed, head)
+			}
+		}
+		return len(unconfirmed) == count
+	}
+	// The index may have the last copy of a damaged pack, which only the descendants of that pack name.
+	isLogConfirmed := areConfirmed(r.stagedTips)
+	for _, file := range r.files {
+		file.isSafe = file.isSafe || areConfirmed(file.tips)
+		isLogConfirmed = isLogConfirmed && file.isSafe
+	}
+	// Only the index of this generation has an entry.
+	if entry, isKnown := r.set.holes.findEntry(r.generation); isKnown && !r.isLeftover && len(r.indexes) == 1 && !r.isIndexSafe {
+		r.isIndexSafe = areConfirmed(entry.heads) && isLogConfirmed && !r.hasUnlistedFiles
+	}
+	return unconfirmed
+}
+
+// removeSafeLogFiles keeps what a start needs to repeat checkWhole and restoreStaged.
+func (r *retiredStore) removeSafeLogFiles() (err error) {
+	var lastPack *logFile
+	for _, file := range r.files {
+		if file.files == r.getLog() && !file.isSegment() {
+			lastPack = file
+		}
+	}
+	keepsSegments := r.set.isProvisional || !r.isStagedRestored || len(r.stagedTips) > 0 && !r.isCarried && !r.isIndexSafe
+	r.files = slices.DeleteFunc(r.files, func(file *logFile) bool {
+		isRemovable := err == nil && file.isSafe && (!file.isUnreadable || r.isWhole) && (file != lastPack || !r.set.isProvisional) && (!file.isSegment() || !keepsSegments)
+		if isRemovable {
+			if err = file.files.FS.Remove(file.files.Join(file.name)); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			} else if err == nil && file.isSegment() {
+				err = file.files.Sync()
+			}
+		}
+		// The header of a segment has the valid length of the previous one, so they are removed in order.
+		isRemoved := isRemovable && err == nil
+		keepsSegments = keepsSegments || file.isSegment() && !isRemoved
+		return isRemoved
+	})
+	return err
+}
+
+// removeSafeFiles removes the indexes first, since their staged packs are valid only with the segments.
+func (r *retiredStore) removeSafeFiles() (err error) {
+	if r.set.isProvisional {
+		return r.removeSafeLogFiles()
+	}
+	if r.isWhole || r.isIndexSafe {
+		r.indexes = slices.DeleteFunc(r.indexes, func(tables layout.Directory) bool {
+			removeError := errors.Join(tables.RemoveAll(), r.directory.Sync())
+			err = errors.Join(err, removeError)
+			return removeError == nil
+		})
+	}
+	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasUnlistedFiles {
+		return err
+	}
+	for _, name := range r.entries {
+		if err := r.directory.GetChild(name).RemoveAll(); err != nil {
+			return err
+		}
+	}
+	if err := r.set.root.Sync(); err != nil {
+		return err
+	}
+	if r.entries = nil; !r.isLeftover {
+		r.set.holes.removeEntry(r.generation)
+		r.set.logger.Info("the content of a retired store is safe, and its files are removed", "directory", r.directory.Path)
+	}
+	return nil
+}
+
+// measureFiles omits the files that it cannot list or inspect.
+func (r *retiredStore) measureFiles() (byteCount int64) {
+	for _, file := range r.files {
+		byteCount += file.getSize()
+	}
+	for _, tables := range r.indexes {
+		totalBytes, _ := tables.MeasureFiles()
+		byteCount += totalBytes
+	}
+	return byteCount
+}

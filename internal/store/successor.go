@@ -1,0 +1,232 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/journal"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/retirement"
+	"github.com/norvane/dagkv/internal/store/state"
+)
+
+// carriedSetting has the number of generations whose first Carry has ended. A store with read errors is carried again and again.
+const carriedSetting = "carried-stores"
+
+// successor is the store as the retirement.Successor of the retired ones.
+type successor struct{ *Store }
+
+// openRetired lists the retired stores, and merges what needs no peer.
+func (s *Store) openRetired(ctx context.Context) error {
+	acknowledged, err := s.GetSetting(acknowledgedSetting)
+	salvaged, salvagedError := s.GetSetting(salvagedSetting)
+	if err = errors.Join(err, salvagedError); err != nil && !s.IsDamageToPrunedIndex(err) {
+		return err
+	}
+	s.rebuild.isUnacknowledged.Store(err == nil && (s.generation > 0 && acknowledged == nil || salvaged != nil))
+	if s.retired, err = retirement.Open(s.getRetryingDirectory(), s.generation, s.holeRecord, successor{s}, s.IsRebuilt(), s.options.Logger); err != nil || !s.IsRebuilt() {
+		return err
+	}
+	s.options.Logger.Warn("merging the log of a retired store")
+	if err = s.retired.MergeAll(ctx); isDiskFull(err) {
+		return nil // The owner continues with Retired().MergeNext.
+	}
+	return err
+}
+
+// Retired returns the retired stores.
+func (s *Store) Retired() *retirement.Set { return s.retired }
+
+// NeedsCarry reports whether the journal or a retired store may have a readable write that is not visible.
+func (s *Store) NeedsCarry() bool {
+	hasUnmerged, err := s.HasUnmergedWrites()
+	return hasUnmerged || err != nil || s.retired.IsUncarried()
+}
+
+// CarryRetired follows a catch-up. It makes every readable write of the journal and of the retired stores visible, and reports the destroyed ones.
+func (s *Store) CarryRetired(ctx context.Context, now time.Time) error {
+	if !s.NeedsCarry() && s.retired.IsEmpty() {
+		return nil
+	}
+	// The staged blocks of this device are hidden too, and the originals of carried blocks would stay staged for ever.
+	if s.NeedsCarry() && s.View().StagedCount > 0 {
+		own, err := s.ListStagedOwnWrites(ctx)
+		if len(own) > 0 {
+			_, err = s.DropStaged()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.retired.Carry(ctx, now)
+}
+
+// NeedsRetiredSpace reports whether a catch-up of the size of the retired stores would not fit beside them.
+func (s *Store) NeedsRetiredSpace() bool {
+	return !s.retired.IsEmpty() && s.MeasureSpace().Subtract(s.retired.MeasureFiles()).GetLevel() > SpaceAmple
+}
+
+// eraseRetired leaves the files that may be hard links of those in the log or in a backup.
+func (s *Store) eraseRetired() error {
+	return s.retired.Erase(func(name string) bool {
+		isInLog, err := s.files.Contains(name)
+		links, findError := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName)
+		backupNames, listError := links.Current.List()
+		return isInLog && s.generation == 0 || len(backupNames) > 0 || errors.Join(err, findError, listError) != nil
+	})
+}
+
+// isOwn also recognises the blocks that this device has written under an earlier name.
+func (s *Store) isOwn(content *block.Block) bool {
+	return !content.IsJoin() && (string(content.Author) == s.options.Author || s.journal.IsOwn(content.Dot))
+}
+
+func (s successor) IsOwn(content *block.Block) bool { return s.isOwn(content) }
+
+func (s successor) RunDurably(change func() error) error {
+	generation := s.GetLatestView().Generation
+	if err := change(); err != nil {
+		return err
+	}
+	return s.syncGeneration(generation)
+}
+
+// Merge needs no admission for a whole log, whose files are removed in turn. On a full disk it still classifies the blocks, for a peer's confirmation.
+func (s successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.BlockStatus, err error) {
+	if err := s.RestoreOwnBlocks(p); err != nil && !isDiskFull(err) {
+		return nil, err
+	}
+	statuses = make([]retirement.BlockStatus, p.Len())
+	hasRoom := s.GetSpace().CountBytesAbove(SpaceLow) >= 0 || s.MeasureSpace().AvailableBytes >= 2*int64(len(p.Payload))+min(maxRebuildReserveBytes, s.GetSpace().ReserveBytes/rebuildReserveDivisor)/2
+	s.waitForMemtable()
+	err = s.withCommitLock(func() (err error) {
+		if hasRoom {
+			if result, err := s.ingest(p, ingestOrigin{skipsStaging: !isStaging}, s.options.Now()); err != nil || result.Merged == p.Len() {
+				return err
+			}
+		}
+		for i := 0; i < p.Len() && err == nil; i++ {
+			statuses[i], err = s.findRetiredStatus(p, i, isStaging)
+		}
+		return err
+	})
+	return statuses, err
+}
+
+// findRetiredStatus returns the status of block index of p after the latest commit.
+func (s *Store) findRetiredStatus(p *pack.Pack, index int, acceptsStaged bool) (retirement.BlockStatus, error) {
+	ref := p.GetBlockLink(index).Ref()
+	position, isCovered, err := s.findCovered(ref, 0)
+	// A clone may have raised the count, and each author checks its own.
+	if err != nil || isCovered && (position != unknownPosition || !ref.Dot.IsLegacy() && !s.isOwn(&p.Blocks[index])) {
+		return retirement.StatusSafe, err
+	}
+	if isCovered {
+		return retirement.StatusUnverified, nil
+	}
+	if isStaged, err := s.isStaged(ref.ID); isStaged && acceptsStaged || err != nil {
+		return retirement.StatusSafe, err
+	}
+	// The journal keeps a block until it is merged or carried.
+	if s.journal.CountStored(journal.Span{Writer: ref.Dot.Writer, First: ref.Dot.Sequence, Last: ref.Dot.Sequence}) > 0 {
+		if stored, err := s.journal.FindRef(s.journal.FindNumber(ref.Dot)); stored == ref || err != nil {
+			return retirement.StatusSafe, err
+		}
+	}
+	return retirement.StatusUnmerged, nil
+}
+
+func (s successor) Carry(p *pack.Pack) (int, error) {
+	var lookupError error
+	carriers, err := p.ListCarriers(func(index int) bool {
+		status, err := s.findRetiredStatus(p, index, false)
+		lookupError = errors.Join(lookupError, err)
+		return status != retirement.StatusSafe
+	})
+	if err = errors.Join(err, lookupError); err != nil {
+		return 0, err
+	}
+	return s.commitCarriers(carriers)
+}
+
+func (s successor) CarryVersions(versions []state.IntactVersion) (int, error) {
+	var carriers []*block.Block
+	for _, version := range versions {
+		carrier, err := s.makeVersionCarrier(version)
+		if err != nil {
+			return 0, err
+		}
+		if carrier != nil {
+			carriers = append(carriers, carrier)
+		}
+	}
+	return s.commitCarriers(carriers)
+}
+
+func (s successor) commitCarriers(carriers []*block.Block) (carriedCount int, err error) {
+	if len(carriers) == 0 {
+		return 0, nil
+	}
+	var byteCount int64
+	for _, carrier := range carriers {
+		byteCount += int64(carrier.Size())
+	}
+	if err := s.requireSpace(localCopyCount*byteCount, SpaceCritical); err != nil {
+		return 0, err
+	}
+	s.waitForMemtable()
+	err = s.withCommitLock(func() (err error) {
+		carriedCount, err = s.carryUnmerged(carriers)
+		return err
+	})
+	return carriedCount, err
+}
+
+// makeVersionCarrier returns nil if the store has the version. The carrier supersedes the live versions that the retired index names.
+func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, error) {
+	s.LockPositions()
+	live, err := s.state.FindCommittedVersions(version.Key)
+	s.UnlockPositions()
+	if err != nil || slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version.Version }) {
+		return nil, err
+	}
+	// Without a dot, nothing tells a concurrent version from one whose name is forgotten, or whose key is purged.
+	if version.Dot.IsLegacy() && version.HasLostEntry && len(live) > 0 && live[0].Version.Compare(version.Version) > 0 ||
+		version.Dot.IsLegacy() && len(live) == 0 && s.View().Purges.MayHaveSuperseded(version.Version) {
+		return nil, nil //nolint:nilnil // See the comment.
+	}
+	carrier := makeEntryCarrier(version.Key, version.Entry, Content{Author: version.Author, Value: version.Value})
+	for _, entry := range slices.Backward(live) {
+		if entry.Version.Time < version.Version.Time && version.Names.Contains(MakeName(entry.Version)) {
+			carrier.Operations[0].Supersedes = append(carrier.Operations[0].Supersedes, entry.Version)
+		}
+	}
+	return carrier, nil
+}
+
+func (s successor) MarkCarried(generation uint64, isLoss bool, carriedCount int) error {
+	if isLoss && !defect.IsEnabled(defect.NoLossReport) {
+		s.options.Logger.Error("damage has destroyed blocks that no peer in reach has")
+		if err := s.recordLoss(Loss{LostCount: 1, ReissuedCount: uint64(carriedCount)}); err != nil {
+			return err
+		}
+	}
+	return s.RunDurably(func() error {
+		return s.PutSettings(Setting{Name: carriedSetting, Value: codec.AppendUints(nil, generation+1)})
+	})
+}
+
+func (s successor) WasCarried(generation uint64) bool {
+	value, _ := s.GetSetting(carriedSetting) // A repeated first Carry only repeats its report.
+	return generation < codec.NewReader(value).Uint()
+}
+
+func isDiskFull(err error) bool { return errors.Is(err, syscall.ENOSPC) }
