@@ -72,17 +72,3 @@ func TestDamageToARecordWithoutBlocksIsFound(t *testing.T) {
 		})
 	}
 }
-
-func TestDamageToAnOrphanFileIsFound(t *testing.T) {
-	f := newSectorFixture(t)
-	f.writeAboveDestroyedBlock(2)
-	f.store.open()
-	requireNoError(t, f.store.CheckFiles(t.Context()))
-	flipByte(t, f.disk, f.listFiles("/data/orphans")[0], 60)
-	if err := f.store.CheckFiles(t.Context()); !errors.Is(err, ErrDamaged) {
-		t.Errorf("CheckFiles = %v, expected ErrDamaged", err)
-	}
-	if result, err := f.store.Verify(t.Context()); err != nil || result.ProblemCount != 1 {
-		t.Errorf("Verify = %+v, %v, expected 1 problem", result, err)
-	}
-}

@@ -300,15 +300,13 @@ func TestVerifyReplacesADamagedCopyFile(t *testing.T) {
 	}
 }
 
-func TestRefusedStartOmitsTheDetailCarrier(t *testing.T) {
+func TestLogOfARetirementOmitsTheDetailCarrier(t *testing.T) {
 	f, _ := newPrunedFixture(t)
 	f.store.close()
 	var output bytes.Buffer
-	f.store.options.KeepsUnreadableIndex, f.store.options.Logger = true, slog.New(slog.NewTextHandler(&output, nil))
+	f.store.options.Logger = slog.New(slog.NewTextHandler(&output, nil))
 	f.flipTables()
-	if _, err := Open(f.store.options); err == nil || strings.Contains(err.Error()+output.String(), "detail carrier") || strings.Contains(output.String(), ".go:") {
-		t.Errorf("Open = %v with the log %q, expected an error, and neither a detail carrier nor a stack trace", err, output.String())
+	if f.store.open(); !f.store.IsRebuilt() || strings.Contains(output.String(), "detail carrier") || strings.Contains(output.String(), ".go:") {
+		t.Errorf("IsRebuilt = %t with the log %q, expected true, and neither a detail carrier nor a stack trace", f.store.IsRebuilt(), output.String())
 	}
-	f.flipTables()
-	f.store.open()
 }

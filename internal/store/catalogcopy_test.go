@@ -34,10 +34,10 @@ func TestOutdatedCatalogCopyIsNotUsed(t *testing.T) {
 	requireNoError(t, f.store.flushToIndex())
 	f.store.close()
 	flipByte(t, f.disk, catalogPath, 20)
-	f.store.options.KeepsUnreadableIndex = true
-	if _, err := Open(f.store.options); err == nil || !strings.Contains(err.Error(), "CATALOG fails its checksum") {
-		t.Fatalf("Open = %v, expected the checksum error of the catalog", err)
+	if f.store.open(); !f.store.IsRebuilt() {
+		t.Fatal("IsRebuilt = false, expected that the store is retired")
 	}
+	f.requireRetainedIndex(true)
 }
 
 func TestTablesWithoutCatalogSurviveBesideAnEmptyLog(t *testing.T) {
@@ -46,14 +46,10 @@ func TestTablesWithoutCatalogSurviveBesideAnEmptyLog(t *testing.T) {
 	for _, path := range []string{catalogPath, catalogPath + ".copy", "/data/log", "/data/OUTBOX"} {
 		requireNoError(t, f.disk.RemoveAll(path))
 	}
-	f.store.options.KeepsUnreadableIndex = true
-	opened, err := Open(f.store.options)
-	if err == nil {
-		requireNoError(t, opened.Close())
+	if f.store.open(); !f.store.IsRebuilt() {
+		t.Fatal("IsRebuilt = false, expected that the store is retired")
 	}
-	if err == nil || !strings.Contains(err.Error(), "CATALOG is missing") {
-		t.Errorf("Open = %v, expected the error of the missing catalog", err)
-	}
+	f.requireRetainedIndex(true)
 	names, err := f.disk.List("/data/index")
 	if err != nil || !strings.Contains(strings.Join(names, " "), ".sst") {
 		t.Errorf("the index directory has %q, %v, expected its tables", names, err)

@@ -246,8 +246,9 @@ func TestDamagedTailLosesOnlyItsOwnBlocks(t *testing.T) {
 		if s.open(); !s.isSalvaged() {
 			t.Fatal("the damage went unnoticed")
 		}
-		s.requireStored(h, makeSet(slices.Concat(h.blocks[:lost.First], h.blocks[lost.End:])))
+		s.requireStored(h, h.findMergeable(makeSet(slices.Concat(h.blocks[:lost.First], h.blocks[lost.End:]))))
 		s.deliver(h.blocks[lost.First:lost.End], 5)
+		s.carry()
 		s.settle()
 		s.reopen()
 		s.requireStored(h, makeSet(h.blocks))
@@ -280,7 +281,10 @@ func TestUnreadableSectorInTheTailIsSalvaged(t *testing.T) {
 		return nil
 	}))
 	s.open()
-	s.requireStored(h, makeSet(slices.Concat(h.blocks[:at.Positions.First], h.blocks[at.Positions.End:])))
+	s.requireStored(h, makeSet(h.blocks[:at.Positions.First]))
+	s.deliver(h.blocks[at.Positions.First:at.Positions.End], 10)
+	s.carry()
+	s.requireStored(h, makeSet(h.blocks))
 }
 
 func findLargestTable(t *testing.T, disk vfs.FS) (path string, size int64) {
@@ -338,7 +342,7 @@ func TestCorruptIndexIsRebuiltFromTheLog(t *testing.T) {
 	})
 }
 
-func TestPrunedStoreKeepsOwnAndRecentBlocksAsOrphans(t *testing.T) {
+func TestPrunedStoreKeepsItsLogUntilTheCatchUp(t *testing.T) {
 	t.Parallel()
 	h := generateChain(t, 100, 10)
 	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
@@ -346,8 +350,8 @@ func TestPrunedStoreKeepsOwnAndRecentBlocksAsOrphans(t *testing.T) {
 	requireNoError(t, s.Checkpoint())
 	s.pruneAll()
 	s.deliver(h.blocks[50:75], 10)
-	expected, value, random := makeSet(h.blocks[75:]), make([]byte, recentLogBytes/MaxOrphanBatch), rand.NewChaCha8([32]byte{})
-	for range MaxOrphanBatch + 100 {
+	expected, value, random := makeSet(h.blocks[75:]), make([]byte, 8<<10), rand.NewChaCha8([32]byte{})
+	for range batchSize + 100 {
 		_, _ = random.Read(value) // It cannot fail.
 		write := makePut("a", string(value))
 		requireNoError(t, s.Write(write))
@@ -358,17 +362,17 @@ func TestPrunedStoreKeepsOwnAndRecentBlocksAsOrphans(t *testing.T) {
 	requireNoError(t, s.options.FS.RemoveAll("/data/index"))
 	s.open()
 	s.reopen()
-	var orphans []block.Hash
-	for cursor := new(OrphanCursor); ; {
-		batch, err := s.ReadOrphans(cursor)
-		if requireNoError(t, err); batch == nil {
-			break
+	if !s.NeedsCarry() || s.View().End != 0 {
+		t.Fatalf("NeedsCarry = %v with %d merged blocks, expected true and 0", s.NeedsCarry(), s.View().End)
+	}
+	s.deliver(h.blocks[:50], 10)
+	s.carry()
+	for hash := range expected {
+		if _, found, err := s.FindPosition(hash.ID()); !found {
+			t.Fatalf("FindPosition(%s) = false, %v, expected a merged block", hash, err)
 		}
-		orphans = append(orphans, batch.Hashes()...)
 	}
-	if requireSet(t, "orphans", orphans, expected); !s.HasOrphans() || s.View().End != 0 {
-		t.Fatalf("HasOrphans = %v with %d merged blocks, expected orphans only", s.HasOrphans(), s.View().End)
-	}
+	s.requireRetiredFiles(false)
 }
 
 func TestVerifyFindsAnIndexThatDisagreesWithTheLog(t *testing.T) {

@@ -33,7 +33,7 @@ func (f *sectorFixture) requireNoReplacement() {
 
 func TestStartReplacesAnUnreadableDirectory(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{layout.IndexDirectoryName, layout.CopyDirectoryName, layout.ValueDirectoryName, layout.BackupDirectoryName} {
+	for _, name := range []string{layout.IndexDirectoryName, layout.LogDirectoryName, layout.ValueDirectoryName, layout.BackupDirectoryName} {
 		t.Run(name, func(t *testing.T) {
 			f, disk := newSwitchedFixture(t)
 			f.put(100, 100)
@@ -41,6 +41,8 @@ func TestStartReplacesAnUnreadableDirectory(t *testing.T) {
 			f.store.close()
 			disk.failDirectory("/data/" + name)
 			f.store.open()
+			f.store.deliver(f.history.blocks[:1], 1)
+			f.store.carry()
 			for _, step := range []func(){
 				f.store.reopen,
 				func() { requireNoError(t, f.store.rebuildIndex()) },
@@ -48,41 +50,18 @@ func TestStartReplacesAnUnreadableDirectory(t *testing.T) {
 			} {
 				f.put(100)
 				requireNoError(t, f.store.flushToIndex())
-				if ranges, err := f.store.copies.files.ListRanges(); err != nil || len(ranges) == 0 || ranges[0].First > 1 {
-					t.Fatalf("the copy files have the positions %v and the error %v, expected all unreplicated writes", ranges, err)
-				}
 				backup, err := f.store.StartBackup()
 				requireNoError(t, err)
 				requireNoError(t, backup.Close())
 				step()
-				requireNoError(t, f.store.Scrub(testTime))
+				f.store.carry()
 				f.store.requireStored(f.history, makeSet(f.history.blocks))
 			}
-			if paths := f.listFiles("/data/"+name, "/data/unreadable"); len(paths) > 0 {
+			if paths := f.listFiles("/data/" + name); len(paths) > 0 {
 				t.Errorf("the files %v remain, although they are readable again", paths)
 			}
 		})
 	}
-}
-
-func TestReplacedCopiesRestoreAWriteOnceTheyAreReadable(t *testing.T) {
-	f, disk := newSwitchedFixture(t)
-	requireNoError(t, f.store.Checkpoint())
-	f.put(100)
-	requireNoError(t, f.store.Checkpoint())
-	at, err := f.store.state.FindLocation(1)
-	requireNoError(t, err)
-	path := f.store.files.GetPath(at.File)
-	f.store.close()
-	requireNoError(t, f.disk.Remove(path))
-	disk.failDirectory("/data/copies")
-	f.store.open()
-	requireNoError(t, f.store.rebuildIndex())
-	f.store.requireVersionCount("key1", 0)
-	disk.intercept.Store(nil)
-	f.store.reopen()
-	requireNoError(t, f.store.Scrub(testTime))
-	f.store.requireVersionCount("key1", 1)
 }
 
 func TestReadOutageReplacesNoDirectory(t *testing.T) {
@@ -143,20 +122,6 @@ func TestRetainedDirectoryIsReplacedOnlyIfAllowedAndNeverRemoved(t *testing.T) {
 	}
 }
 
-func TestUnreadableIndexOfAPrunedStoreIsKept(t *testing.T) {
-	f, disk := newSwitchedFixture(t)
-	f.put(100)
-	f.store.close()
-	requireNoError(t, fileutil.WriteFile(f.disk, "/data/"+layout.HolesFileName, []byte("damaged")))
-	disk.failDirectory("/data/index")
-	if _, err := Open(f.store.options); !errors.Is(err, ErrUnreadableDirectory) {
-		t.Fatalf("Open = %v, expected ErrUnreadableDirectory", err)
-	}
-	disk.intercept.Store(nil)
-	f.store.open()
-	f.requireNoReplacement()
-}
-
 func TestUnreadableInodeDoesNotRefuseARetainedDirectory(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	requireNoError(t, errors.Join(f.disk.MkdirAll("/data/network", 0o700), fileutil.WriteFile(f.disk, "/data/network/file", nil)))
@@ -176,6 +141,7 @@ func TestErasureRemovesOrReportsAReplacedDirectory(t *testing.T) {
 		if isReadable {
 			disk.intercept.Store(nil)
 		}
+		f.store.carry()
 		var progress Erasure
 		for more := true; more; {
 			var err error
@@ -188,25 +154,26 @@ func TestErasureRemovesOrReportsAReplacedDirectory(t *testing.T) {
 	}
 }
 
-func TestUnreadableCatalogOfAPrunedRelayIsKept(t *testing.T) {
-	f, disk := newSwitchedFixture(t)
-	f.put(100)
-	requireNoError(t, errors.Join(f.store.flushToIndex(), f.store.WriteHoleRecord([]byte("heads"))))
-	f.store.close()
-	f.store.options.KeepsUnreadableIndex = true
-	disk.injectError(errorfs.OpOpen, "/data/index/CATALOG", syscall.EIO)
-	if _, err := Open(f.store.options); !fileutil.IsUnreadable(err) || !strings.HasSuffix(err.Error(), " /data/index.replaced") {
-		t.Fatalf("Open = %v, expected the read error and the marker's path", err)
+func TestUnreadableIndexOfAPrunedStoreIsKept(t *testing.T) {
+	for _, path := range []string{"/data/index", "/data/index/CATALOG"} {
+		t.Run(path, func(t *testing.T) {
+			f, disk := newPrunedFixture(t)
+			f.store.close()
+			disk.intercept.Store(new(func(operation errorfs.Op) error {
+				if strings.HasPrefix(operation.Path, path) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			f.store.open()
+			f.store.deliver(f.history.blocks[:1], 1)
+			f.store.carry()
+			disk.intercept.Store(nil)
+			f.store.carry()
+			f.store.requireVersionCount("key1", 1)
+			f.store.requireRetiredFiles(false)
+		})
 	}
-	disk.intercept.Store(nil)
-	if f.store.open(); f.store.IsRebuilt() {
-		t.Fatal("the index was rebuilt, although it is readable again")
-	}
-	f.store.close()
-	disk.injectError(errorfs.OpOpen, "/data/index/CATALOG", syscall.EIO)
-	requireNoError(t, fileutil.WriteFile(f.disk, "/data/index.replaced", nil))
-	f.store.open()
-	f.store.requireVersionCount("key1", 1)
 }
 
 func TestErasureOfAReplacedDirectoryContinuesAfterARebuild(t *testing.T) {
@@ -220,7 +187,7 @@ func TestErasureOfAReplacedDirectoryContinuesAfterARebuild(t *testing.T) {
 		more, err = f.store.Erase(t.Context(), &progress)
 		requireNoError(t, err)
 	}
-	if requireNoError(t, f.store.rebuildIndex()); f.store.RetryErasure() {
+	if requireNoError(t, errors.Join(f.store.rebuildIndex(), f.store.tryCarry())); f.store.RetryErasure() {
 		t.Fatal("RetryErasure = true while /data/partial is unreadable")
 	}
 	disk.intercept.Store(nil)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -107,27 +106,18 @@ func TestErasureZeroesTheSalvagedRecordsOfAnUnreadableFile(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	s := f.store
 	f.put(100, 100)
-	at, err := s.findLocation(2)
-	requireNoError(t, err)
-	disk.injectReadErrors(func(path string, offset int64) bool {
-		return isLogOrOutbox(path, offset) && (offset == at.Offset || offset == at.CopyOffset)
-	})
-	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans()))
-	// The errors are at no page boundary, and so must also fail the read of the first page.
-	disk.injectReadErrors(func(path string, offset int64) bool {
-		return isLogOrOutbox(path, offset) && (offset == 0 || offset == at.Offset || offset == at.CopyOffset)
-	})
+	disk.retireWithoutJournal(s, 2)
+	s.carry()
 	s.confirmBelow(s.View().End, true)
 	s.eraseLog()
-	if paths := f.listFilesWith(f.history.blocks[1].Operations[0].Value, "/data/unreadable"); len(paths) > 0 {
+	if paths := f.listFilesWith(f.history.blocks[1].Operations[0].Value, "/data/log"); len(paths) > 0 {
 		t.Fatalf("the salvaged value is still in %v", paths)
 	}
 	if s.RetryErasure() {
 		t.Fatal("RetryErasure = true although a record is unreadable")
 	}
 	disk.intercept.Store(nil)
-	requireNoError(t, s.Scrub(testTime))
+	s.carry()
 	if s.requireVersionCount("key2", 1); !s.RetryErasure() {
 		t.Fatal("RetryErasure = false after the file became readable")
 	}

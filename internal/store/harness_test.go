@@ -206,6 +206,8 @@ type testStore struct {
 	*Store
 	t       testing.TB
 	options Options
+	// carryCount counts the calls of carry.
+	carryCount int
 }
 
 func makeTestOptions(fs vfs.FS, memtableEntries int) Options {

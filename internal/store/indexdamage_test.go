@@ -32,6 +32,7 @@ func TestFailedFsyncAboveADamagedRecordRequestsARebuild(t *testing.T) {
 		return nil
 	}))
 	s.deliver(h.blocks[10:11], 1)
+	s.carry()
 	s.settle()
 	write := makePut("a", "accepted")
 	if requireNoError(t, s.Write(write)); write.Position < uint64(len(h.blocks)) {

@@ -78,19 +78,19 @@ func TestStartRetriesFailedReads(t *testing.T) {
 	f.requireNothingLost(f.store, "9 failed reads")
 }
 
-func TestSalvageKeepsAnUnreadableFileUntilItIsReadable(t *testing.T) {
+func TestRebuildKeepsAnUnreadableFileUntilItIsReadable(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	f.put(100, 100)
-	disk.injectError(errorfs.OpFileReadAt, "/data/salvage/0000000001.log", syscall.EIO)
+	disk.injectError(errorfs.OpFileReadAt, secondSegmentPath, syscall.EIO)
 	requireNoError(t, f.store.rebuildIndex())
-	disk.injectError(errorfs.OpFileReadAt, "/data/unreadable", syscall.EIO)
-	requireNoError(t, f.store.Scrub(testTime))
+	f.store.carry()
+	f.store.requireRetiredFiles(true)
 	disk.intercept.Store(nil)
 	f.store.reopen()
-	requireNoError(t, f.store.Scrub(testTime))
+	f.store.carry()
 	f.store.requireStored(f.history, makeSet(f.history.blocks))
-	if paths, unreplicated := f.listFiles("/data/unreadable"), f.store.View().Replication.Unreplicated; len(paths) > 0 || len(unreplicated) == 0 {
-		t.Fatalf("kept files = %v and unreplicated positions = %v, expected no file and both writes", paths, unreplicated)
+	if f.store.requireRetiredFiles(false); f.store.View().Replication.UnreplicatedCount < 2 {
+		t.Fatalf("UnreplicatedCount = %d, expected both writes", f.store.View().Replication.UnreplicatedCount)
 	}
 }
 
@@ -169,7 +169,7 @@ func (f *sectorFixture) writeAboveDestroyedBlock(writeCount int) {
 
 func TestReissueIsRepeatedAfterAFailedBackgroundFsync(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
-	f.writeAboveDestroyedBlock(MaxOrphanBatch + 1)
+	f.writeAboveDestroyedBlock(batchSize + 1)
 	s := f.store
 	s.open()
 	// The fsync fails between the commit of the first pack and the read of the second.
@@ -178,17 +178,17 @@ func TestReissueIsRepeatedAfterAFailedBackgroundFsync(t *testing.T) {
 		if isSync(operation) && isFailing.Swap(false) {
 			return syscall.EIO
 		}
-		if strings.HasPrefix(operation.Path, "/data/orphans") && s.LatestEnd() > s.View().End && !hasFailed.Load() {
+		if strings.HasPrefix(operation.Path, "/data/journal") && s.LatestEnd() > s.View().End && !hasFailed.Load() {
 			isFailing.Store(true)
 			hasFailed.Store(s.Sync() != nil)
 		}
 		return nil
 	}))
-	if err := s.CarryOrphans(false); !hasFailed.Load() || !errors.Is(err, ErrStorage) {
-		t.Errorf("CarryOrphans = %v and fsync failed = %t, expected ErrStorage and true", err, hasFailed.Load())
+	if err := s.tryCarry(); !hasFailed.Load() || !errors.Is(err, ErrStorage) {
+		t.Errorf("CarryRetired = %v and fsync failed = %t, expected ErrStorage and true", err, hasFailed.Load())
 	}
-	requireNoError(t, s.CarryOrphans(false))
-	for i := range MaxOrphanBatch + 1 {
+	s.carry()
+	for i := range batchSize + 1 {
 		s.requireVersionCount(fmt.Sprint(i), 1)
 	}
 }
@@ -198,26 +198,20 @@ func TestRenamedDeviceReissuesItsWrites(t *testing.T) {
 	f.writeAboveDestroyedBlock(2)
 	f.store.options.Author = "renamed"
 	f.store.open()
-	requireNoError(t, f.store.CarryOrphans(false))
+	f.store.carry()
 	f.store.requireVersionCount("1", 1)
 	if loss, expected := f.store.GetLoss(), (Loss{LostCount: 1, ReissuedCount: 2}); loss != expected {
 		t.Fatalf("loss = %+v, expected %+v", loss, expected)
 	}
 }
 
-func TestMissingLastSegmentIsReported(t *testing.T) {
+func TestMissingLastSegmentIsRestoredFromTheJournal(t *testing.T) {
 	f, _ := newSwitchedFixture(t)
 	f.put(10, 10, 10)
-	f.store.SaveOutbox()
 	f.store.close()
 	requireNoError(t, f.disk.Remove(f.listFiles("/data/log")[1]))
-	if f.store.open(); !f.store.HasOrphans() {
-		t.Fatal("HasOrphans = false without the last segment")
-	}
-	requireNoError(t, f.store.CarryOrphans(false))
-	if f.store.reopen(); f.store.GetLoss().LostCount != 3 || f.store.HasOrphans() {
-		t.Fatalf("loss = %+v and HasOrphans = %t, expected 3 lost blocks and false", f.store.GetLoss(), f.store.HasOrphans())
-	}
+	f.store.open()
+	f.requireNothingLost(f.store, "a missing segment")
 }
 
 func TestMissingPackFileIsRestoredFromItsCopy(t *testing.T) {
@@ -234,7 +228,6 @@ func TestDamagedMetadataDoesNotPreventAStart(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	f.put(100)
 	requireNoError(t, f.store.recordLoss(Loss{LostCount: 1}))
-	f.store.SaveOutbox()
 	for _, text := range []string{"", "dagov store 3\n", string(make([]byte, 14))} {
 		f.requireNothingLost(f.openChanged("/data/FORMAT", []byte(text)), fmt.Sprintf("the format %q", text))
 	}

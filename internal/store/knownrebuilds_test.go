@@ -7,18 +7,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
-// Only the creation of one file fails, as it does without a free inode.
-func TestKnownFaultFirstPruneNeedsANewFile(t *testing.T) {
+// The creation of a file fails, as it does without a free inode.
+func TestFirstPruneNeedsNoNewFile(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	f.receive(100)
 	requireNoError(t, f.store.flushToIndex())
 	prefix := Prefix{End: f.store.View().End, Heads: f.store.View().Heads}
 	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpOpen && operation.Path == "/data/"+layout.HolesFileName {
+		if operation.Kind == errorfs.OpCreate {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -27,7 +26,9 @@ func TestKnownFaultFirstPruneNeedsANewFile(t *testing.T) {
 	releaseError := f.store.ReleaseOldestFile(prefix)
 	disk.intercept.Store(nil)
 	f.store.pruneAll()
-	knownfault.ExpectFailure(t, pruneError == nil || releaseError == nil, "the store frees no space")
+	if pruneError != nil && releaseError != nil {
+		t.Fatalf("Prune = %v and ReleaseOldestFile = %v, expected that one frees space", pruneError, releaseError)
+	}
 }
 
 func TestKnownFaultDamagedIndexPreventsAStartOnAFullDisk(t *testing.T) {

@@ -6,8 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/norvane/dagkv/internal/fileutil"
-	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/retirement"
 )
 
 func TestRebuildIsReportedUntilItIsAcknowledged(t *testing.T) {
@@ -58,33 +57,11 @@ func TestIndexDamageIsSavedByMaintenance(t *testing.T) {
 	t.Parallel()
 	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
 	s.reportIndexDamage(errors.New("damage"))
-	if _, err := s.options.FS.Stat("/data/REBUILD"); err == nil {
-		t.Fatal("the report itself has written the file REBUILD")
+	if s.holeRecord.IsDamaged(0) {
+		t.Fatal("the report itself has saved the damage")
 	}
 	s.settle()
-	_, err := s.options.FS.Stat("/data/REBUILD")
-	requireNoError(t, err)
-}
-
-func TestSecondSalvageReadsTheTailThatTheFirstHasCut(t *testing.T) {
-	f := newSectorFixture(t)
-	const destroyedSetting = "a setting whose record is destroyed"
-	requireNoError(t, f.store.PutSettings(Setting{"any", []byte(destroyedSetting)}))
-	f.put(100)
-	f.store.close()
-	f.destroyEverywhere([]byte(destroyedSetting), 0)
-	cutPath := "/data/log/" + mergelog.FileID{}.GetName()
-	cutContent, err := fileutil.ReadFile(f.disk, cutPath)
-	requireNoError(t, err)
-	f.store.open()
-	requireNoError(t, f.store.AcknowledgeRebuild())
-	f.store.close()
-
-	// The damage spares the instances behind the first cut.
-	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
-	requireNoError(t, fileutil.WriteFile(f.disk, cutPath, cutContent))
-	if f.store.open(); !f.store.IsRebuilt() {
-		t.Fatal("the second damage did not cause a salvage")
+	if record, err := retirement.OpenHoleRecord(s.directory); err != nil || !record.IsDamaged(0) {
+		t.Fatalf("OpenHoleRecord = %v without the damage after maintenance", err)
 	}
-	f.store.requireStored(f.history, makeSet(f.history.blocks))
 }

@@ -10,15 +10,12 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// listExported returns the staged blocks, and the orphans that are not merged.
+// listExported returns the staged blocks.
 func (s *testStore) listExported() blockSet {
 	s.t.Helper()
-	exported, stagedCursor, orphanCursor := make(blockSet), uint64(0), OrphanCursor{}
+	exported, stagedCursor := make(blockSet), uint64(0)
 	for {
 		p, err := s.ReadStaged(&stagedCursor)
-		if p == nil && err == nil {
-			p, err = s.ReadUnstoredOrphans(&orphanCursor)
-		}
 		if requireNoError(s.t, err); p == nil {
 			return exported
 		}

@@ -35,6 +35,10 @@ func (s *Store) openRetired(ctx context.Context) error {
 	if s.retired, err = retirement.Open(s.getRetryingDirectory(), s.generation, s.holeRecord, successor{s}, s.IsRebuilt(), s.options.Logger); err != nil || !s.IsRebuilt() {
 		return err
 	}
+	// A killed Retire may have left the directory of the store without its fsync.
+	if err := s.directory.Sync(); err != nil {
+		return err
+	}
 	s.options.Logger.Warn("merging the log of a retired store")
 	if err = s.retired.MergeAll(ctx); isDiskFull(err) {
 		return nil // The owner continues with Retired().MergeNext.

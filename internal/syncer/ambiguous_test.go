@@ -20,7 +20,7 @@ func TestStaleOfferOfAnotherBlockDoesNotDelayAReissue(t *testing.T) {
 	tablet.restartAfterLostWrite()
 	link := network.connect(relay, tablet)
 	link.gaps.readable, link.gaps.offeredAt = []block.Ref{makeUnknownRef(1)}, network.now.Add(time.Hour)
-	network.maintainUntil(offerGracePeriod/2, "the relay has the reissued write", func() bool {
+	network.maintainUntil(unreadableGracePeriod/2, "the relay has the reissued write", func() bool {
 		return tablet.State() == StateReady && relay.hasKey("later/0")
 	})
 	tablet.requireLoss(store.Loss{LostCount: 1, ReissuedCount: 1})

@@ -95,7 +95,7 @@ func TestCopyCheckRejectsAPeerWithADamagedIndex(t *testing.T) {
 	network.requireIncompleteCheck(tablet.NewCopyCheck(), "the relay's rebuild will discard its copy")
 }
 
-func TestCopyCheckRejectsASuspectIndexUntilItsVerification(t *testing.T) {
+func TestCopyCheckRejectsAnIndexThatAnEarlierRunHasFoundDamaged(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -108,13 +108,6 @@ func TestCopyCheckRejectsASuspectIndexUntilItsVerification(t *testing.T) {
 	network.connect(tablet, relay)
 	check := tablet.NewCopyCheck()
 	network.requireIncompleteCheck(check, "the relay's previous run has found damage")
-	_, err := relay.store.Verify(t.Context())
-	requireNoError(t, err)
-	network.runUntil(5*time.Second, "the intact index completes the check", func() bool { return check.Poll(network.now) })
-	relay.close()
-	if relay.open(); relay.store.IsIndexSuspect() {
-		t.Error("IsIndexSuspect = true after a verification and a restart")
-	}
 }
 
 func TestCopyCheckOfARelayWaitsForTheFillOfItsPeer(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 func (n *testNode) restartWithoutIndex() {
 	t, config := n.network.t, n.config
 	n.close()
-	requireNoError(t, n.fs.RemoveAll("data/index"))
+	requireNoError(t, n.getStoreDirectory().GetChild("index").RemoveAll())
 	var err error
 	config.RunID++
 	config.Store, err = store.Open(store.Options{

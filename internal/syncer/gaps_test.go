@@ -28,7 +28,6 @@ func TestWaitsFitTheConvergenceTime(t *testing.T) {
 		// The sender's repair runs beside the receiver's waits, unless it cannot name the block or serve its state meanwhile.
 		"a repair ends in a hole": refusalGracePeriod + firstFetch + blockGracePeriod + deliveryTimeout + download.SenderReturnTimeout,
 		"a repair ends a refusal": refusalGracePeriod + deliveryTimeout + retry,
-		"a ready node reissues":   firstFetch + readyOrphanPassInterval + offerGracePeriod,
 		"a fast sender appears":   announceInterval + 3*download.SenderSlice + download.SenderReturnTimeout,
 	} {
 		if limit := backoff.ConvergenceTime - minTransferTime; sum > limit {

@@ -28,7 +28,7 @@ func TestKnownFaultOverwrittenLastFormat1WriteIsReissued(t *testing.T) {
 	tablet.restartWithRebuild()
 	network.connect(tablet, witness)
 	tablet.waitUntilReady()
-	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 	knownfault.ExpectFailure(t, len(tablet.listVersions("key/9")) < 2, "an overwritten value returns as a conflict")
 }
 
@@ -49,6 +49,6 @@ func TestKnownFaultRebuiltCloneReissuesAnOverwrittenWrite(t *testing.T) {
 	tablet.restartWithRebuild()
 	network.connect(tablet, relay)
 	tablet.waitUntilReady()
-	network.maintainUntil(time.Minute, "the relay has both branches", func() bool { return relay.hasKey("own/0") && !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the relay has both branches", func() bool { return relay.hasKey("own/0") && !tablet.hasRetiredStore() })
 	knownfault.ExpectFailure(t, relay.countVersions("shared/0") < 2, "an overwritten value returns as a conflict")
 }

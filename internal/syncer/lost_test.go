@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -161,30 +160,17 @@ func (n *testNode) restartAfterLostWrite() {
 
 func TestNodeServesOnlyWithItsIntactWrites(t *testing.T) {
 	t.Parallel()
-	for name, offerDuration := range map[string]time.Duration{"the offer ends": offerGracePeriod / 2, "the offer lasts": time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			network := newTestNetwork(t)
-			neighbor, tablet := network.addNode("neighbor", false), network.addNode("tablet", false)
-			tablet.restartAfterLostWrite()
-			link, startedAt := network.connect(neighbor, tablet), network.now
-			// The probe stays open, so the neighbor's real answer does not end the offer.
-			link.gaps.isProbeOpen = true
-			tablet.disableDownloads()
-			network.maintainUntil(time.Minute, "the tablet is ready", func() bool {
-				if link.gaps.pruned = nil; network.now.Sub(startedAt) < offerDuration {
-					link.gaps.pruned = []block.Ref{makeUnknownRef(1)}
-				}
-				return tablet.State() == StateReady
-			})
-			if elapsed := network.now.Sub(startedAt); !tablet.hasKey("later/0") || elapsed < min(offerDuration, offerGracePeriod) {
-				t.Fatalf("ready after %v, has later/0 = %t, expected a wait for the offered parent and then a reissue", elapsed, tablet.hasKey("later/0"))
-			}
-			network.maintainUntil(5*time.Second, "the neighbor confirms the reissued write", func() bool {
-				return neighbor.hasKey("later/0") && tablet.countUnreplicated() == 0
-			})
-			tablet.requireLoss(store.Loss{LostCount: 1, ReissuedCount: 1})
-		})
+	network := newTestNetwork(t)
+	neighbor, tablet := network.addNode("neighbor", false), network.addNode("tablet", false)
+	tablet.restartAfterLostWrite()
+	network.connect(neighbor, tablet)
+	if tablet.waitUntilReady(); !tablet.hasKey("later/0") {
+		t.Fatal("the tablet is ready without its intact write")
 	}
+	network.maintainUntil(5*time.Second, "the neighbor confirms the carried write", func() bool {
+		return neighbor.hasKey("later/0") && tablet.countUnreplicated() == 0
+	})
+	tablet.requireLoss(store.Loss{LostCount: 1, ReissuedCount: 1})
 }
 
 // The caller of Maintain repeats it at once while it reports more work.

@@ -5,9 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
@@ -48,15 +45,16 @@ func TestDestroyedLastWriteIsReportedUnlessARelayHasIt(t *testing.T) {
 		tablet.waitUntilReady()
 		tablet.requireLoss(expected)
 		network.maintainUntil(5*time.Second, "the intact write is confirmed", func() bool {
-			return relay.hasKey("intact/0") && tablet.countUnreplicated() == 0 && !tablet.store.HasOrphans()
+			return relay.hasKey("intact/0") && tablet.countUnreplicated() == 0 && !tablet.hasRetiredStore()
 		})
 	}
 }
 
 // The pruned parent is intact on the holder, which is out of reach when the index is lost.
-func TestReissueIsALossOnlyIfTheRelaysLackTheParent(t *testing.T) {
+func TestParentThatNoPeerInReachHasIsALoss(t *testing.T) {
 	t.Parallel()
-	for hasRelay, expected := range map[bool]store.Loss{false: {}, true: {LostCount: 1, ReissuedCount: 5}} {
+	for _, hasRelay := range []bool{false, true} {
+		expected := store.Loss{LostCount: 1, ReissuedCount: 5}
 		network := newTestNetwork(t)
 		holder, peer, tablet := network.addNode("holder", false), network.addNode("peer", hasRelay), network.addAuthor()
 		holder.writeForeign("parent")
@@ -98,14 +96,12 @@ func TestForkedWritesInAStateAreNotReissued(t *testing.T) {
 	neighbor.pruneLog()
 	relay.copyLog(clone)
 	tablet.restartWithoutIndex()
-	tablet.orphans.nextPass = network.now.Add(time.Hour)
 	link = network.connect(tablet, neighbor)
 	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("own/4") })
 	network.maintainFor(time.Second)
 	link.close(nil)
 	network.connect(tablet, relay)
 	network.runFor(time.Second)
-	tablet.orphans.nextPass = time.Time{}
 	tablet.waitUntilReady()
 	network.maintainFor(5 * time.Second)
 	tablet.requireLoss(store.Loss{})
@@ -162,40 +158,6 @@ func TestSecondRebuildDoesNotReissueAgain(t *testing.T) {
 	}
 }
 
-// Otherwise a failure between the two makes the next rebuild reissue the writes again.
-func TestReissueIsDurableTogetherWithTheTruncation(t *testing.T) {
-	t.Parallel()
-	network, disk := newTestNetwork(t), vfs.NewCrashableMem()
-	tablet := network.addAuthor()
-	var images []vfs.FS
-	tablet.close()
-	tablet.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
-		}
-		return nil
-	}))
-	tablet.open()
-	tablet.write("lost", 1)
-	tablet.write("later", 1)
-	original := tablet.readLink(2).Dot
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	images = nil
-	requireNoError(t, tablet.store.CarryOrphans(false))
-	for _, image := range append(images, disk.CrashClone(vfs.CrashCloneCfg{})) {
-		tablet.close()
-		tablet.fs = image
-		tablet.open()
-		if isGivenUp := tablet.store.View().Replication.Outbox.IsGivenUp(original); isGivenUp != tablet.hasKey("later/0") {
-			t.Fatalf("IsGivenUp = %t after a power loss, and the reissued write says the opposite", isGivenUp)
-		}
-	}
-	if !tablet.hasKey("later/0") {
-		t.Fatal("the write was not reissued")
-	}
-}
-
 // Neither the rebuilt tablet nor its peer can name a format 1 block in its hole.
 func TestFormat1WriteBelowAMergedWriteIsNotReissued(t *testing.T) {
 	t.Parallel()
@@ -218,8 +180,8 @@ func TestFormat1WriteBelowAMergedWriteIsNotReissued(t *testing.T) {
 	network.connect(tablet, peer)
 	tablet.waitUntilReady()
 	network.maintainFor(time.Minute)
-	if count := tablet.countVersions("key"); count != 1 || tablet.store.HasOrphans() {
-		t.Errorf("key has %d versions and HasOrphans = %t, expected 1 and false", count, tablet.store.HasOrphans())
+	if count := tablet.countVersions("key"); count != 1 || tablet.hasRetiredStore() {
+		t.Errorf("key has %d versions and hasRetiredStore = %t, expected 1 and false", count, tablet.hasRetiredStore())
 	}
 }
 
@@ -235,7 +197,6 @@ func TestSalvagedRelayWaitsForItsOwnBlocksBehindATabletsGap(t *testing.T) {
 	relay.write("destroyed", 1)
 	relay.write("later", 1)
 	network.maintainUntil(10*time.Second, "the tablet confirms the writes", func() bool { return relay.countUnreplicated() == 0 })
-	relay.store.SaveOutbox()
 	withheld, err := tablet.store.ReadLink(2)
 	requireNoError(t, err)
 	tablet.SetLostBlocks([]block.Hash{withheld.Hash})

@@ -108,12 +108,12 @@ func TestRebuiltTabletDoesNotReissueAPurgedWrite(t *testing.T) {
 		t.Fatal("the relay has the tombstone or its marker, expected neither")
 	}
 	relay.pruneLog()
-	if tablet.restartWithoutIndex(); !tablet.store.HasOrphans() {
-		t.Fatal("HasOrphans = false, expected that the rebuild cannot merge the writes")
+	if tablet.restartWithoutIndex(); !tablet.hasRetiredStore() {
+		t.Fatal("hasRetiredStore = false, expected that the rebuild cannot merge the writes")
 	}
 	network.connect(tablet, relay)
 	tablet.waitUntilReady()
-	network.maintainFor(2 * offerGracePeriod)
+	network.maintainFor(2 * unreadableGracePeriod)
 	tablet.requireLoss(store.Loss{})
 	for _, node := range network.nodes {
 		if node.hasKey("deleted/0") || !node.hasKey("unreplicated/0") {

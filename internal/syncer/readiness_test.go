@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -145,45 +144,37 @@ func TestRelayReportsTheRollbackOfAnotherRelaysTablet(t *testing.T) {
 
 func TestSalvagedDeviceShowsItsOwnWritesBeforeItServes(t *testing.T) {
 	t.Parallel()
-	for name, hasPassFailed := range map[string]bool{"the sweep is late": false, "the pass over the orphans is late": true} {
-		t.Run(name, func(t *testing.T) {
-			network := newTestNetwork(t)
-			relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-			relay.write("damaged", 100)
-			tablet.copyLog(relay)
-			tablet.write("own", 500)
-			tablet.damageLog(1)
-			// The first rebuild stages the own writes. After the second, they remain only as orphans.
-			for range 2 {
-				tablet.close()
-				requireNoError(t, fileutil.WriteFile(tablet.fs, "data/REBUILD", nil))
-				tablet.open()
-			}
-			tablet.SetSeedsTried()
-			tablet.orphans.suspendsFetches.Store(!hasPassFailed)
-			network.connect(tablet, relay)
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("damaged", 100)
+	tablet.copyLog(relay)
+	tablet.write("own", 500)
+	tablet.damageLog(1)
+	for range 2 {
+		tablet.close()
+		tablet.retireStore()
+		tablet.open()
+	}
+	tablet.SetSeedsTried()
+	network.connect(tablet, relay)
 
-			// The tablet is stepped without the store's maintenance, which merges staged blocks.
-			network.nodes = []*testNode{relay}
-			for range time.Minute / stepInterval {
-				network.step()
-				requireNoError(t, tablet.store.Sync())
-				if tablet.Tick(network.now); !hasPassFailed {
-					tablet.Maintain(t.Context(), network.now)
-				}
-			}
-			if phase := tablet.readiness.machine.GetPhase(); phase != readiness.PhaseRestoringWrites || tablet.hasKey("own/499") {
-				t.Fatalf("phase = %v with %d blocks, expected a wait for the own writes", phase, tablet.store.View().End)
-			}
-			network.nodes = append(network.nodes, tablet)
-			network.runUntil(10*time.Second, "the tablet is ready", func() bool {
-				tablet.Maintain(t.Context(), network.now)
-				return tablet.State() == StateReady
-			})
-			if !tablet.hasKey("own/499") {
-				t.Fatal("the tablet is ready without its own writes")
-			}
-		})
+	// The tablet is stepped without its maintenance, which merges the retired blocks.
+	network.nodes = []*testNode{relay}
+	for range time.Minute / stepInterval {
+		network.step()
+		requireNoError(t, tablet.store.Sync())
+		tablet.Tick(network.now)
+	}
+	if phase := tablet.readiness.machine.GetPhase(); phase != readiness.PhaseRestoringWrites || tablet.hasKey("own/499") {
+		t.Fatalf("phase = %v with %d blocks, expected a wait for the own writes", phase, tablet.store.View().End)
+	}
+	network.nodes = append(network.nodes, tablet)
+	network.runUntil(10*time.Second, "the tablet is ready", func() bool {
+		tablet.Maintain(t.Context(), network.now)
+		return tablet.State() == StateReady
+	})
+	if !tablet.hasKey("own/499") {
+		t.Fatal("the tablet is ready without its own writes")
 	}
 }
 

@@ -3,7 +3,6 @@ package syncer
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"testing"
 	"time"
@@ -12,12 +11,30 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/retirement"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
+// getStoreDirectory returns the directory of the node's current store.
+func (n *testNode) getStoreDirectory() layout.Directory {
+	return retirement.FindCurrentDirectory(layout.Directory{FS: n.fs, Path: "data"})
+}
+
+// retireStore makes the next start of the closed node open a successor.
+func (n *testNode) retireStore() {
+	root := layout.Directory{FS: n.fs, Path: "data"}
+	generation, _, err := retirement.FindCurrent(root)
+	requireNoError(n.network.t, errors.Join(err, retirement.Retire(root, generation)))
+}
+
+func (n *testNode) hasRetiredStore() bool {
+	return n.store.NeedsCarry() || !n.store.Retired().IsEmpty()
+}
+
 func (n *testNode) restartWithRebuild() {
 	n.close()
-	requireNoError(n.network.t, fileutil.WriteFile(n.fs, "data/REBUILD", nil))
+	n.retireStore()
 	n.open()
 	n.SetSeedsTried()
 }
@@ -64,13 +81,11 @@ func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
 	// After the second rebuild, the blocks above the damage remain only as orphans.
 	tablet.restartWithRebuild()
 	tablet.restartWithRebuild()
-	if !tablet.store.HasOrphans() {
+	if !tablet.hasRetiredStore() {
 		t.Fatal("the rebuild left no orphans")
 	}
-	// The state arrives before the first pass over the orphans.
-	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
 	network.connect(tablet, neighbour)
-	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.hasRetiredStore() })
 	if !tablet.hasKey("key/19") || tablet.store.View().Horizon.End == 0 {
 		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
 	}
@@ -89,39 +104,11 @@ func TestOrphanThatTheWitnessCannotRecognizeIsNotMergedAgain(t *testing.T) {
 	tablet.damageLog(1)
 	tablet.restartWithRebuild()
 	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
 	network.connect(tablet, neighbour)
 	network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 	if view := tablet.store.View(); view.End != source.store.View().End || view.StagedCount > 0 {
 		t.Errorf("the tablet has %d merged and %d staged blocks, expected %d and 0", view.End, view.StagedCount, source.store.View().End)
 	}
-}
-
-func TestUnplaceableOrphansAreNotAskedAboutAgainWhileNothingChanges(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", false), network.addNode("tablet", false)
-	for index := range 20 {
-		source.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	neighbour := network.addNodeFromState("neighbour", source)
-	tablet.copyLog(source)
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
-	end := network.connect(tablet, neighbour)
-	network.maintainFor(time.Minute)
-	queryCount := end.peer.sentPredicates[wire.PredicateMerged]
-	network.maintainFor(time.Minute)
-	if added := end.peer.sentPredicates[wire.PredicateMerged] - queryCount; added > 0 || !tablet.store.HasOrphans() {
-		t.Fatalf("the idle tablet has sent %d queries, and HasOrphans = %t, expected 0 and true", added, tablet.store.HasOrphans())
-	}
-	end.close(io.EOF)
-	end = network.connect(tablet, neighbour)
-	network.maintainUntil(2*readyOrphanPassInterval, "a new connection starts a pass", func() bool {
-		return end.peer.sentPredicates[wire.PredicateMerged] > 0
-	})
 }
 
 // The tablet knows that the orphans' parent is merged, so they would merge at once, as heads that a later state merge removes.
@@ -137,16 +124,10 @@ func TestOrphanWithAMergedParentIsNotMergedAgainBehindTheHorizon(t *testing.T) {
 	tablet.damageLog(1)
 	tablet.restartWithRebuild()
 	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(time.Hour)
-	end := network.connect(tablet, neighbour)
+	network.connect(tablet, neighbour)
 	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("key/19") })
 	requireNoError(t, tablet.store.MarkPruned([]block.ID{source.readLink(1).Hash.ID()}))
-	queryCount := end.peer.sentPredicates[wire.PredicateMerged]
-	tablet.orphans.nextPass = network.now
 	network.maintainFor(time.Minute)
-	if end.peer.sentPredicates[wire.PredicateMerged] == queryCount {
-		t.Fatal("the tablet has not asked the neighbour about its orphans")
-	}
 	tablet.requireStateOf(source, "key/0", "key/19")
 	result, err := tablet.store.Verify(t.Context())
 	if mergedCount := tablet.store.View().End; err != nil || result.ProblemCount > 0 || mergedCount != source.store.View().End {

@@ -158,9 +158,9 @@ func (n *testNode) damageLog(position uint64) {
 	t := n.network.t
 	source, err := n.store.ReadPack(position, store.DecodePayload)
 	requireNoError(t, err)
-	names, err := n.fs.List("data/log")
+	names, err := n.fs.List(n.getStoreDirectory().Join("log"))
 	requireNoError(t, err)
-	name := "data/log/" + slices.Max(names)
+	name := n.getStoreDirectory().GetChild("log").Join(slices.Max(names))
 	content, err := fileutil.ReadFile(n.fs, name)
 	requireNoError(t, err)
 	if !bytes.Contains(content, source.Payload) {
@@ -268,7 +268,7 @@ func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 	// The first rebuild stages the intact blocks. After the second, they remain only as orphans.
 	for range 2 {
 		tablet.close()
-		requireNoError(t, fileutil.WriteFile(tablet.fs, "data/REBUILD", nil))
+		tablet.retireStore()
 		tablet.open()
 	}
 	network.connect(tablet, relay)

@@ -401,9 +401,9 @@ func TestSalvageOfTheLastSegmentFitsOnASmallDisk(t *testing.T) {
 	requireNoError(t, err)
 	content[len(content)/4] ^= 1
 	tablet.open()
-	if !tablet.store.HasOrphans() || disk.countFreeBytes() < smallReserveBytes/2 {
-		t.Fatalf("HasOrphans = %t with %d free bytes, expected a salvage that leaves half of the reserve",
-			tablet.store.HasOrphans(), disk.countFreeBytes())
+	if !tablet.hasRetiredStore() || disk.countFreeBytes() < smallReserveBytes/2 {
+		t.Fatalf("hasRetiredStore = %t with %d free bytes, expected a salvage that leaves half of the reserve",
+			tablet.hasRetiredStore(), disk.countFreeBytes())
 	}
 }
 
@@ -423,8 +423,8 @@ func TestRebuildOfAPrunedLogDoesNotFillASmallDisk(t *testing.T) {
 		}
 	}
 	tablet.restartWithoutIndex()
-	if freeBytes := disk.countFreeBytes(); !tablet.store.HasOrphans() || freeBytes < smallReserveBytes/2 {
-		t.Fatalf("HasOrphans = %t with %d free bytes, expected a rebuild that leaves half of the reserve", tablet.store.HasOrphans(), freeBytes)
+	if freeBytes := disk.countFreeBytes(); !tablet.hasRetiredStore() || freeBytes < smallReserveBytes/2 {
+		t.Fatalf("hasRetiredStore = %t with %d free bytes, expected a rebuild that leaves half of the reserve", tablet.hasRetiredStore(), freeBytes)
 	}
 	tablet.expectsFullDisk = true
 	network.redialFor(time.Minute, tablet, peer)

@@ -52,8 +52,7 @@ func listGenerations(root layout.Directory) ([]uint64, error) {
 func FindCurrent(root layout.Directory) (generation uint64, isInterrupted bool, err error) {
 	generations, err := listGenerations(root)
 	if generation = generations[len(generations)-1]; generation > 0 || err != nil {
-		// A killed Retire may have left the directory without its fsync.
-		return generation, false, errors.Join(err, root.Sync())
+		return generation, false, err
 	}
 	names, err := root.List()
 	return 0, slices.ContainsFunc(names, interruptedEntry.MatchString), err
@@ -75,4 +74,10 @@ func Retire(root layout.Directory, generation uint64) error {
 		return fmt.Errorf("retire the damaged store in %s: %w", directory.Path, err)
 	}
 	return nil
+}
+
+// FindCurrentDirectory returns the directory of the current store, or root if that cannot be listed.
+func FindCurrentDirectory(root layout.Directory) layout.Directory {
+	generations, _ := listGenerations(root)
+	return GetDirectory(root, generations[len(generations)-1])
 }

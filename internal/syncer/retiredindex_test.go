@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/norvane/dagkv/internal/fileutil"
 )
 
 func TestRetainedIndexIsRemovedOnceAPeerHasItsValues(t *testing.T) {
@@ -18,14 +17,14 @@ func TestRetainedIndexIsRemovedOnceAPeerHasItsValues(t *testing.T) {
 	tablet.pruneLog()
 	relay.write("other", 100)
 	tablet.close()
-	requireNoError(t, fileutil.WriteFile(tablet.fs, "data/REBUILD", nil))
+	tablet.retireStore()
 	tablet.skipsGenesis = true
 	tablet.open()
 	isRemoved := func() bool {
-		_, err := tablet.fs.Stat("data/index.retained-1")
+		_, err := tablet.fs.Stat("data/index")
 		return err != nil
 	}
-	if network.maintainFor(3 * retainedQueryInterval); isRemoved() {
+	if network.maintainFor(3 * retiredQueryInterval); isRemoved() {
 		t.Fatal("the index is removed, although no peer has its values")
 	}
 	network.connect(tablet, relay)
@@ -60,7 +59,7 @@ func TestRebuildOnAFullDiskLeavesItsSpaceToTheCatchUp(t *testing.T) {
 		t.Fatalf("%d orphans are staged before the catch-up, expected none", tablet.store.View().StagedCount)
 	}
 	network.connect(tablet, relay)
-	network.maintainUntil(time.Minute, "the relay has the offline write", func() bool { return relay.hasKey("offline/0") && !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the relay has the offline write", func() bool { return relay.hasKey("offline/0") && !tablet.hasRetiredStore() })
 	if versions := relay.listVersions("offline/0"); !slices.Equal(versions, expected) {
 		t.Errorf("the offline write has the versions %v, expected %v", versions, expected)
 	}

@@ -1,10 +1,11 @@
 package store
 
 import (
+	"slices"
+	"maps"
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -65,7 +66,7 @@ func newDamagedFullFixture(t *testing.T) (*sectorFixture, []*testBlock) {
 	for _, isCheckpointed := range []bool{true, false} {
 		f.receive(300 << 10)
 		first := len(f.history.blocks)
-		for range 2*MaxOrphanBatch + 1 {
+		for range 2*batchSize + 1 {
 			operation := block.Operation{Key: fmt.Append(nil, "key", len(f.history.blocks)), Value: []byte("value")}
 			f.history.add(t, block.Block{Time: 2, Operations: []block.Operation{operation}}, f.history.blocks[len(f.history.blocks)-1].hash)
 		}
@@ -81,40 +82,30 @@ func newDamagedFullFixture(t *testing.T) (*sectorFixture, []*testBlock) {
 	return f, f.history.blocks[prunedCount:]
 }
 
-func (s *testStore) requireOrphans(expected []*testBlock) {
+// requireMergedAfterCatchUp frees the disk, delivers the pruned blocks of h, and requires that the retired store supplies all others.
+func (s *testStore) requireMergedAfterCatchUp(h *history, retired []*testBlock) {
 	s.t.Helper()
-	isOrphan := make(map[block.Hash]bool)
-	for cursor := (OrphanCursor{}); ; {
-		orphans, err := s.ReadOrphans(&cursor)
-		if requireNoError(s.t, err); orphans == nil {
-			break
-		}
-		if orphans.Len() > MaxOrphanBatch {
-			s.t.Fatalf("ReadOrphans returned %d blocks, expected at most %d", orphans.Len(), MaxOrphanBatch)
-		}
-		for _, hash := range orphans.Hashes() {
-			isOrphan[hash] = true
-		}
+	if disk, isLimited := s.options.FS.(*quotaDisk); isLimited {
+		disk.foreignBytes = 0
 	}
-	for i, original := range expected {
-		if !isOrphan[original.hash] {
-			s.t.Fatalf("block %d of %d is no orphan", i, len(expected))
-		}
-	}
+	s.MeasureSpace()
+	s.deliver(h.blocks[:len(h.blocks)-len(retired)], 10)
+	s.carry()
+	s.requireStored(h, makeSet(h.blocks))
+	s.requireRetiredFiles(false)
 }
 
 func TestPrunedStoreRebuildsOnADiskWithoutAFreeByte(t *testing.T) {
 	f, blocks := newDamagedFullFixture(t)
 	f.store.open()
 	f.requireRetainedIndex(true)
-	f.store.requireOrphans(blocks)
 	if count := f.store.View().Replication.UnreplicatedCount; count != 6 {
 		t.Errorf("CountUnconfirmed = %d, expected 6", count)
 	}
-	requireNoError(t, f.store.checkOrphanFiles())
+	f.store.requireMergedAfterCatchUp(f.history, blocks)
 }
 
-func TestMovedSegmentKeepsALocalWriteWithOneDamagedInstance(t *testing.T) {
+func TestRetiredSegmentKeepsALocalWriteWithOneDamagedInstance(t *testing.T) {
 	f, blocks := newDamagedFullFixture(t)
 	value := blocks[len(blocks)-1].Operations[0].Value
 	path := f.listFilesWith(value, "/data/log")[0]
@@ -122,15 +113,15 @@ func TestMovedSegmentKeepsALocalWriteWithOneDamagedInstance(t *testing.T) {
 	requireNoError(t, err)
 	flipByte(t, f.disk, path, int64(bytes.LastIndex(content, value)))
 	f.store.open()
-	f.store.requireOrphans(blocks)
+	f.store.requireMergedAfterCatchUp(f.history, blocks)
 }
 
-func TestPowerLossDuringARebuildOnAFullDiskLosesNoOrphan(t *testing.T) {
+func TestPowerLossDuringARebuildOnAFullDiskLosesNoBlock(t *testing.T) {
 	f, blocks := newDamagedFullFixture(t)
 	var images []*vfs.MemFS
 	options, original := f.store.options, f.store.options.FS.(*quotaDisk)
 	f.store.options.FS = errorfs.Wrap(original, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpRename || operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "salvage") {
+		if operation.Kind == errorfs.OpRename || operation.Kind == errorfs.OpMkdirAll {
 			images = append(images, f.disk.CrashClone(vfs.CrashCloneCfg{}))
 		}
 		return nil
@@ -140,23 +131,48 @@ func TestPowerLossDuringARebuildOnAFullDiskLosesNoOrphan(t *testing.T) {
 		disk := newQuotaDisk(image)
 		disk.foreignBytes, options.FS = min(original.foreignBytes, disk.countFreeBytes()-100<<10), disk
 		s := openTestStore(t, options)
-		s.requireOrphans(blocks)
+		s.requireMergedAfterCatchUp(f.history, blocks)
 		s.close()
 	}
 }
 
-func TestDamagedRecordOfAnOrphanFileDoesNotHideLaterOnes(t *testing.T) {
+func TestDamagedRecordOfARetiredFileDoesNotHideLaterOnes(t *testing.T) {
 	f, _ := newPrunedFixture(t)
-	f.put(pack.TargetBytes, pack.TargetBytes, pack.TargetBytes)
+	for range 3 {
+		f.receive(pack.TargetBytes)
+	}
 	f.store.close()
 	f.flipTables()
 	f.store.open()
 	blocks := f.history.blocks[len(f.history.blocks)-3:]
-	path := f.listFiles("/data/orphans")[0]
-	content, err := fileutil.ReadFile(f.disk, path)
-	requireNoError(t, err)
-	flipByte(t, f.disk, path, int64(bytes.Index(content, blocks[0].Operations[0].Value[100:132])))
-	f.store.requireOrphans(blocks[1:])
+	f.destroyEverywhere(blocks[0].Operations[0].Value[100:132], 0)
+	f.store.requireMergedAfterCatchUp(f.history, blocks[1:])
+}
+
+func TestPeersConfirmationFreesAFullDisk(t *testing.T) {
+	f, blocks := newDamagedFullFixture(t)
+	s := f.store
+	s.open()
+	requireNoError(t, s.AcknowledgeRebuild())
+	heads := s.retired.ReleaseConfirmed()
+	if !s.NeedsRetiredSpace() || len(heads) == 0 || slices.ContainsFunc(heads, func(head block.Ref) bool { return s.journal.IsOwn(head.Dot) }) {
+		t.Fatalf("NeedsRetiredSpace = %t with the heads %v, expected true and only those of other devices", s.NeedsRetiredSpace(), heads)
+	}
+	s.retired.ConfirmHeads(heads[:len(heads)-1])
+	f.requireRetainedIndex(true)
+	s.retired.ConfirmHeads(heads)
+	f.requireRetainedIndex(false)
+	s.requireRetiredFiles(false)
+
+	// The journal has the own blocks, which no peer has.
+	s.options.FS.(*quotaDisk).foreignBytes = 0
+	s.MeasureSpace()
+	s.deliver(slices.DeleteFunc(slices.Clone(f.history.blocks), func(b *testBlock) bool { return s.journal.IsOwn(b.Dot) }), len(blocks))
+	for range 2 {
+		requireNoError(t, s.MergeJournal())
+		s.settle()
+	}
+	s.requireStored(f.history, makeSet(f.history.blocks))
 }
 
 func TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk(t *testing.T) {
@@ -174,5 +190,9 @@ func TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk(t *testing.T) {
 	disk.foreignBytes = disk.countFreeBytes()
 	f.store.open()
 	f.requireRetainedIndex(true)
-	f.store.requireOrphans(blocks)
+	disk.foreignBytes = 0
+	f.store.MeasureSpace()
+	f.store.carry()
+	requireSet(t, "merged blocks", slices.Collect(maps.Keys(f.store.listMerged(f.history))), makeSet(blocks))
+	f.store.requireVersionCount("installed", 1)
 }

@@ -9,15 +9,14 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
-	"github.com/norvane/dagkv/internal/store/layout"
 )
 
-const retainedIndexPath = "/data/index.retained-1"
+const retainedIndexPath = "/data/index"
 
 // flipTables inverts the first byte of every table of the index, so a second call repairs them.
 func (f *sectorFixture) flipTables() {
@@ -28,9 +27,11 @@ func (f *sectorFixture) flipTables() {
 	}
 }
 
+// requireRetainedIndex checks for the first index once all that needs no catch-up is removed.
 func (f *sectorFixture) requireRetainedIndex(expected bool) {
 	f.t.Helper()
-	requireNoError(f.t, f.store.RemoveConfirmedIndexes())
+	requireNoError(f.t, f.store.AcknowledgeRebuild())
+	f.store.retired.ReleaseConfirmed()
 	paths := f.listFiles(retainedIndexPath)
 	hasTable := slices.ContainsFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".sst") })
 	if isErased := f.store.RetryErasure(); hasTable != expected || isErased == expected {
@@ -47,7 +48,7 @@ func newPrunedFixture(t *testing.T) (*sectorFixture, *switchedDisk) {
 	return f, disk
 }
 
-func TestRelayDoesNotDiscardADamagedIndexWithHoles(t *testing.T) {
+func TestIndexWithHolesIsKeptUntilItsValuesAreCarried(t *testing.T) {
 	t.Parallel()
 	for name, addHole := range map[string]func(*sectorFixture){
 		"prune": func(f *sectorFixture) { f.store.pruneAll() },
@@ -62,7 +63,7 @@ func TestRelayDoesNotDiscardADamagedIndexWithHoles(t *testing.T) {
 		},
 		"earlier release": func(f *sectorFixture) {
 			f.store.pruneAll()
-			requireNoError(f.t, f.disk.RemoveAll("/data/index/"+layout.HoleHeadsFileName))
+			requireNoError(f.t, f.disk.RemoveAll("/data/control"))
 			f.store.reopen()
 		},
 	} {
@@ -72,23 +73,17 @@ func TestRelayDoesNotDiscardADamagedIndexWithHoles(t *testing.T) {
 			requireNoError(t, f.store.flushToIndex())
 			addHole(f)
 			f.store.close()
-			f.store.options.KeepsUnreadableIndex = true
-			f.flipTables()
-			if _, err := Open(f.store.options); err == nil || !strings.HasSuffix(err.Error(), " /data/index.replaced") {
-				t.Fatalf("Open = %v, expected an error with the marker's path", err)
+			for _, path := range []string{catalogPath, catalogPath + ".copy"} {
+				flipByte(t, f.disk, path, 20)
 			}
-			f.flipTables()
-			if f.store.open(); f.store.IsRebuilt() || f.store.View().End != 2 {
-				t.Fatalf("IsRebuilt = %t with %d blocks, expected the previous index with 2", f.store.IsRebuilt(), f.store.View().End)
-			}
-			if err := f.store.RebuildAtStart(t.Context(), ErrDamaged, nil); !errors.Is(err, ErrDamaged) {
-				t.Fatalf("RebuildAtStart = %v, expected its cause", err)
-			}
-			f.store.close()
-			f.flipTables()
-			marker, err := f.disk.Create("/data/index.replaced", vfs.WriteCategoryUnspecified)
-			requireNoError(t, errors.Join(err, marker.Close()))
 			f.store.open()
+			f.requireRetainedIndex(true)
+			f.store.deliver(f.history.blocks[:1], 1)
+			f.store.carry()
+			f.store.requireState(f.history.mergeBlocks(makeSet(f.history.blocks)))
+			if f.requireRetainedIndex(false); f.store.GetLoss() != (Loss{}) {
+				t.Errorf("GetLoss = %+v, expected none", f.store.GetLoss())
+			}
 		})
 	}
 }
@@ -107,9 +102,9 @@ func TestTabletRetainsADamagedIndexUntilItsHeadsAreConfirmed(t *testing.T) {
 	}
 	requireNoError(t, f.store.rebuildIndex())
 	f.store.reopen()
-	f.store.ConfirmHeads(earlierHeads)
+	f.store.retired.ConfirmHeads(earlierHeads)
 	f.requireRetainedIndex(true)
-	f.store.ConfirmHeads(heads)
+	f.store.retired.ConfirmHeads(heads)
 	f.requireRetainedIndex(false)
 }
 
@@ -118,14 +113,15 @@ func TestIndexWithUnsavedHeadsIsNeverConfirmed(t *testing.T) {
 	earlierHeads := ListRefs(f.store.View().Heads)
 	f.receive(100)
 	requireNoError(t, f.store.flushToIndex())
-	disk.injectError(errorfs.OpFileWrite, layout.HoleHeadsFileName, syscall.ENOSPC)
+	disk.injectError(errorfs.OpFileWriteAt, "control/stores", syscall.ENOSPC)
 	f.store.pruneAll()
 	f.store.close()
 	f.flipTables()
 	f.store.open()
-	f.store.ConfirmHeads(earlierHeads)
+	f.store.retired.ConfirmHeads(earlierHeads)
 	f.requireRetainedIndex(true)
-	requireNoError(t, f.disk.RemoveAll(retainedIndexPath))
+	f.store.deliver(f.history.blocks, 1)
+	f.store.carry()
 	f.requireRetainedIndex(false)
 }
 
@@ -135,7 +131,7 @@ func TestRebuildRetainsAPrunedIndexUntilASecondConfirmation(t *testing.T) {
 	heads := ListRefs(f.store.View().Heads)
 	requireNoError(t, f.store.rebuildIndex())
 	f.requireRetainedIndex(true)
-	f.store.ConfirmHeads(heads)
+	f.store.retired.ConfirmHeads(heads)
 	f.requireRetainedIndex(false)
 }
 
@@ -149,12 +145,8 @@ func TestValuesOfARetainedIndexAreSalvaged(t *testing.T) {
 	f.store.open()
 	f.requireRetainedIndex(true)
 	f.store.deliver(f.history.blocks[:1], 1)
-	requireNoError(t, errors.Join(f.store.Sync(), f.store.CarryDiscardedIndexes(t.Context())))
+	requireNoError(t, errors.Join(f.store.Sync(), f.store.tryCarry()))
 	f.store.requireVersionCount("key1", 1)
-	requireNoError(t, f.store.RemoveConfirmedIndexes())
-	f.requireRetainedIndex(true)
-	f.store.ConfirmHeads(ListRefs(f.store.View().Heads))
-	requireNoError(t, f.store.RemoveConfirmedIndexes())
 	f.requireRetainedIndex(false)
 }
 
@@ -163,11 +155,9 @@ func TestIndexOfAnEarlierReleaseIsRetainedAtItsFirstStart(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			f, _ := newPrunedFixture(t)
 			f.store.close()
-			for _, name := range []string{"index/" + layout.HoleHeadsFileName, "index/" + layout.ReleasedFileName, layout.HolesFileName} {
-				requireNoError(t, f.disk.Remove("/data/"+name))
-			}
+			f.removeFilesOfThisRelease()
 			f.flipTables()
-			f.store.options.KeepsUnreadableIndex = isRelay
+			f.store.options.IsRelay = isRelay
 			f.store.open()
 			f.requireRetainedIndex(true)
 		})
@@ -190,16 +180,16 @@ func TestHoleHeadsAreSavedOnceTheDiskHasSpace(t *testing.T) {
 	f, disk := newPrunedFixture(t)
 	f.receive(100)
 	requireNoError(t, f.store.flushToIndex())
-	disk.injectError(errorfs.OpFileWrite, layout.HoleHeadsFileName, syscall.ENOSPC)
+	disk.injectError(errorfs.OpFileWriteAt, "control/stores", syscall.ENOSPC)
 	f.store.pruneAll()
 	heads := ListRefs(f.store.View().Heads)
 	disk.intercept.Store(nil)
-	requireNoError(t, f.store.RetryHoleHeads())
+	f.store.reopen()
 	f.store.close()
 	f.flipTables()
 	f.store.open()
 	f.requireRetainedIndex(true)
-	f.store.ConfirmHeads(heads)
+	f.store.retired.ConfirmHeads(heads)
 	f.requireRetainedIndex(false)
 }
 
@@ -209,28 +199,31 @@ func TestUnmergedWriteIsUnconfirmedAfterAPrunedRebuild(t *testing.T) {
 	f.store.close()
 	f.flipTables()
 	f.store.open()
-	if count := f.store.View().Replication.UnreplicatedCount; count != 1 || !f.store.HasOrphans() {
-		t.Fatalf("CountUnconfirmed = %d and HasOrphans = %t, expected 1 and true", count, f.store.HasOrphans())
+	if count := f.store.View().Replication.UnreplicatedCount; count != 1 || !f.store.NeedsCarry() {
+		t.Fatalf("CountUnconfirmed = %d and NeedsCarry = %t, expected 1 and true", count, f.store.NeedsCarry())
 	}
 }
 
 func TestUnreadableIndexOfAnEarlierReleaseIsKept(t *testing.T) {
 	f, disk := newPrunedFixture(t)
 	f.store.close()
-	requireNoError(t, errors.Join(f.disk.Remove("/data/"+layout.HolesFileName), f.store.directory.WriteFormat(layout.MakeMigratingFormatText())))
+	f.removeFilesOfThisRelease()
+	requireNoError(t, f.store.options.FS.RemoveAll("/data/FORMAT"))
 	disk.failDirectory("/data/index")
-	if _, err := Open(f.store.options); !errors.Is(err, ErrUnreadableDirectory) {
-		t.Fatalf("Open = %v, expected ErrUnreadableDirectory", err)
-	}
-	disk.intercept.Store(nil)
 	f.store.open()
+	f.store.deliver(f.history.blocks[:1], 1)
+	f.store.carry()
+	f.requireRetainedIndex(true)
+	disk.intercept.Store(nil)
+	f.store.carry()
+	f.requireRetainedIndex(false)
 	f.store.requireVersionCount("key1", 1)
 }
 
 // removeFilesOfThisRelease makes the closed store look like one of an earlier release.
 func (f *sectorFixture) removeFilesOfThisRelease() {
-	for _, name := range []string{"index/" + layout.HoleHeadsFileName, "index/" + layout.ReleasedFileName, layout.HolesFileName} {
-		requireNoError(f.t, f.disk.RemoveAll("/data/"+name))
+	for _, path := range control.ListPaths(f.disk, "/data/control", "stores") {
+		requireNoError(f.t, f.disk.Remove(path))
 	}
 }
 
@@ -285,21 +278,6 @@ func TestIndexOfAnEarlierReleaseIsRemovedOnlyIfItsLogHasEveryValue(t *testing.T)
 	}
 }
 
-func TestFullDiskErrorOfAStartNamesTheRetainedIndex(t *testing.T) {
-	f, disk := newPrunedFixture(t)
-	f.store.close()
-	f.flipTables()
-	disk.injectError(errorfs.OpFileWrite, "/data/log", syscall.ENOSPC)
-	for range 2 {
-		if _, err := Open(f.store.options); !errors.Is(err, syscall.ENOSPC) || strings.Count(err.Error(), retainedIndexPath) != 1 {
-			t.Errorf("Open = %v, expected ENOSPC and the path %s", err, retainedIndexPath)
-		}
-	}
-	disk.intercept.Store(nil)
-	f.store.open()
-	f.requireRetainedIndex(true)
-}
-
 func TestIntactValuesOfARetainedIndexAreCarried(t *testing.T) {
 	f, _ := newSwitchedFixture(t)
 	const keyCount, damagedNumber = 9, 5
@@ -324,7 +302,7 @@ func TestIntactValuesOfARetainedIndexAreCarried(t *testing.T) {
 	f.store.deliver(f.history.blocks[:2], 1)
 	requireNoError(t, f.store.Sync())
 	requireNoError(t, f.store.Write(makePut("key2", "newer")))
-	requireNoError(t, f.store.CarryDiscardedIndexes(t.Context()))
+	f.store.carry()
 	for key, value := range expected {
 		live, err := f.store.FindVersions([]byte(key))
 		if requireNoError(t, err); len(live) == 0 {
@@ -338,13 +316,12 @@ func TestIntactValuesOfARetainedIndexAreCarried(t *testing.T) {
 	f.store.requireVersionCount("key2", 2)
 	end := f.store.View().End
 	f.store.reopen()
-	if requireNoError(t, f.store.CarryDiscardedIndexes(t.Context())); f.store.View().End != end {
+	if f.store.carry(); f.store.View().End != end {
 		t.Errorf("the log ends at %d after a second call, expected %d", f.store.View().End, end)
 	}
-	// The damaged value may become readable, so the index waits for the confirmation of its own heads.
-	f.store.ConfirmHeads(ListRefs(f.store.View().Heads))
-	requireNoError(t, f.store.RemoveConfirmedIndexes())
-	f.requireRetainedIndex(true)
+	if f.requireRetainedIndex(false); f.store.GetLoss().LostCount == 0 {
+		t.Error("LostCount = 0 without the damaged value")
+	}
 }
 
 func TestRemoteBlocksAboveARetainedIndexAreCarried(t *testing.T) {
@@ -357,7 +334,7 @@ func TestRemoteBlocksAboveARetainedIndexAreCarried(t *testing.T) {
 	f.flipTables()
 	f.store.open()
 	f.store.deliver(f.history.blocks[:1], 1)
-	requireNoError(t, errors.Join(f.store.Sync(), f.store.CarryOrphans(true)))
+	requireNoError(t, errors.Join(f.store.Sync(), f.store.tryCarry()))
 	f.store.reopen()
 	f.store.requireCarried(f.history, blockSet{remote.hash: true, own.hash: true})
 }

@@ -2,11 +2,8 @@ package store
 
 import (
 	"errors"
-	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -38,30 +35,3 @@ func TestFlippedBitInTheFormatFileDoesNotPreventAStart(t *testing.T) {
 	}
 }
 
-func TestBadSectorDoesNotPreventAStartWithoutHardLinks(t *testing.T) {
-	f, disk := newSwitchedFixture(t)
-	f.put(100)
-	f.receive(100_000)
-	f.put(100)
-	at, err := f.store.findLocation(2)
-	requireNoError(t, err)
-	f.store.close()
-	// The bad sector follows the file's identity, which a rename keeps and a copy does not.
-	const path = "/data/log/0000000001.log"
-	var hasMoved bool
-	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		hasMoved = hasMoved || operation.Kind == errorfs.OpRename && operation.Path == path
-		isOriginal := strings.Contains(operation.Path, "0000000001.log") && strings.HasPrefix(operation.Path, "/data/log") != hasMoved
-		if isOriginal && (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt && operation.Offset == at.Offset) {
-			return syscall.EIO
-		}
-		return nil
-	}))
-	f.store.options.FS = linklessFS{disk}
-	f.store.open()
-	f.store.requireVersionCount("key1", 1)
-	disk.intercept.Store(nil)
-	requireNoError(t, f.store.Scrub(testTime))
-	f.store.settle()
-	f.store.requireStored(f.history, makeSet(f.history.blocks))
-}

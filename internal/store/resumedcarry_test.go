@@ -12,7 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// interruptReissue returns a restarted store that has reissued only the first MaxOrphanBatch of writeCount writes, and has pruned those reissues.
+// batchSize is the number of blocks in each pack of the writes that a test carries.
+const batchSize = 512
+
+// interruptReissue returns a restarted store that has carried only the first batchSize of writeCount writes, and has pruned those carriers.
 // The index of a write is its value, and getKey returns its key. All writes have the same clock, so a repeated key gets a raised time.
 func interruptReissue(t *testing.T, writeCount int, getKey func(index int) string) *testStore {
 	t.Helper()
@@ -30,23 +33,26 @@ func interruptReissueWithBlocks(t *testing.T, writeCount int, getKey func(index 
 	for i := range writeCount {
 		writes = append(writes, makePut(getKey(i), fmt.Sprint(i)))
 	}
-	requireNoError(t, s.Write(writes...))
+	requireNoError(t, errors.Join(s.Write(writes[:batchSize]...), s.Checkpoint()))
+	s.reopen()
+	requireNoError(t, s.Write(writes[batchSize:]...))
 	s.close()
 	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
+	requireNoError(t, f.disk.RemoveAll("/data/index"))
 	s.open()
 	firstPosition := s.LatestEnd()
 	var hasFailed atomic.Bool
 	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if strings.HasPrefix(operation.Path, "/data/orphans") && s.LatestEnd() > firstPosition {
+		if strings.HasPrefix(operation.Path, "/data/journal") && operation.Kind.ReadOrWrite() == errorfs.OpIsRead && s.LatestEnd() > firstPosition {
 			hasFailed.Store(true)
 			return syscall.EMFILE
 		}
 		return nil
 	}))
-	err := s.CarryOrphans(false)
+	err := s.tryCarry()
 	disk.intercept.Store(nil)
-	if count := s.LatestEnd() - firstPosition; err == nil || !hasFailed.Load() || count != MaxOrphanBatch {
-		t.Fatalf("CarryOrphans = %v after %d blocks, expected the injected error after %d", err, count, MaxOrphanBatch)
+	if count := s.LatestEnd() - firstPosition; err == nil || !hasFailed.Load() || count != batchSize {
+		t.Fatalf("CarryRetired = %v after %d blocks, expected the injected error after %d", err, count, batchSize)
 	}
 	requireNoError(t, s.Sync())
 	blocks := slices.Concat(f.history.blocks[:1], s.copyLog(f.history, firstPosition))
@@ -59,20 +65,20 @@ func interruptReissueWithBlocks(t *testing.T, writeCount int, getKey func(index 
 }
 
 func TestResumedReissueSkipsPrunedReissues(t *testing.T) {
-	const writeCount = MaxOrphanBatch + 10
+	const writeCount = batchSize + 10
 	s := interruptReissue(t, writeCount, func(index int) string { return fmt.Sprint(index) })
 	edit := makePut("0", "edited")
 	edit.Author = "other"
-	requireNoError(t, errors.Join(s.Write(edit), s.CarryOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.Write(edit), s.tryCarry()))
 	for i := range writeCount {
 		s.requireVersionCount(fmt.Sprint(i), 1)
 	}
 }
 
 func TestResumedReissueSupersedesAPrunedReissueWithARaisedTime(t *testing.T) {
-	const writeCount = MaxOrphanBatch + 10
+	const writeCount = batchSize + 10
 	s := interruptReissue(t, writeCount, func(index int) string { return fmt.Sprint(index % 100) })
-	requireNoError(t, s.CarryOrphans(false))
+	s.carry()
 	for i := writeCount - 100; i < writeCount; i++ {
 		key := fmt.Sprint(i % 100)
 		s.requireVersionCount(key, 1)
@@ -88,7 +94,7 @@ func TestResumedReissueSupersedesAPrunedReissueWithARaisedTime(t *testing.T) {
 // rebuilt its index before it resumes the reissue, and has the earlier reissues only as state. It has lost removedPaths.
 func resumeReissueAfterRebuild(t *testing.T, removedPaths ...string) (versionCount int) {
 	t.Helper()
-	const writeCount = MaxOrphanBatch + 10
+	const writeCount = batchSize + 10
 	s, blocks := interruptReissueWithBlocks(t, writeCount, func(index int) string { return fmt.Sprint(index) })
 	s.close()
 	for _, path := range removedPaths {
@@ -100,7 +106,7 @@ func resumeReissueAfterRebuild(t *testing.T, removedPaths ...string) (versionCou
 	s.pruneAll()
 	edit := makePut("0", "edited")
 	edit.Author = "other"
-	requireNoError(t, errors.Join(s.Write(edit), s.CarryOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.Write(edit), s.tryCarry()))
 	for i := 1; i < writeCount; i++ {
 		s.requireVersionCount(fmt.Sprint(i), 1)
 	}
@@ -110,7 +116,7 @@ func resumeReissueAfterRebuild(t *testing.T, removedPaths ...string) (versionCou
 }
 
 func TestResumedReissueSkipsPrunedReissuesAfterARebuild(t *testing.T) {
-	if versionCount := resumeReissueAfterRebuild(t, "/data/index"); versionCount != 1 {
+	if versionCount := resumeReissueAfterRebuild(t, "/data/store-1/index"); versionCount != 1 {
 		t.Errorf("the edited key has %d live versions, expected 1", versionCount)
 	}
 }

@@ -14,9 +14,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
-	"github.com/norvane/dagkv/internal/store/layout"
-	"github.com/norvane/dagkv/internal/store/mergelog"
-	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
@@ -38,20 +35,6 @@ func stageAboveGap(t *testing.T, random *rand.Rand, disk vfs.FS) (s *testStore, 
 	return s, h, own
 }
 
-// ingestOrphans does what the syncer's pass over the orphans does.
-func (s *testStore) ingestOrphans() {
-	s.t.Helper()
-	for cursor := (OrphanCursor{}); ; {
-		orphans, err := s.ReadOrphans(&cursor)
-		if requireNoError(s.t, err); orphans == nil {
-			s.settle()
-			return
-		}
-		_, err = s.Ingest(orphans, nil, testTime)
-		requireNoError(s.t, err)
-	}
-}
-
 func (s *testStore) dropStaged() {
 	s.t.Helper()
 	_, err := s.DropStaged()
@@ -69,13 +52,9 @@ func TestRebuildKeepsOwnStagedBlocks(t *testing.T) {
 			}
 			s.settle()
 			requireSet(t, "exported", slices.Collect(maps.Keys(s.listExported())), own)
-			hasCopy, err := s.directory.Contains(layout.StagedCopyDirectoryName)
-			if requireNoError(t, err); hasCopy || !s.HasOrphans() {
-				t.Fatalf("hasCopy = %t, HasOrphans = %t, expected false, true", hasCopy, s.HasOrphans())
-			}
 		}
 		s.deliver(slices.DeleteFunc(slices.Clone(h.blocks), func(b *testBlock) bool { return own[b.hash] }), 20)
-		s.ingestOrphans()
+		s.settle()
 		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
 	})
 }
@@ -92,19 +71,19 @@ func TestRebuildOnAFullDiskKeepsOwnStagedBlocks(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30})
-	if err := s.CheckRoomForRebuild(); !errors.Is(err, ErrDiskFull) {
-		t.Fatalf("CheckRoomForRebuild = %v, expected ErrDiskFull", err)
+	if s.HasRoomToRebuild() {
+		t.Fatal("HasRoomToRebuild = true, expected false")
 	}
 	requireNoError(t, s.rebuildIndex())
 	s.requireExported(own)
 }
 
-func TestRebuildWaitsUntilTheStagedCopyIsWritten(t *testing.T) {
+func TestFailedRestagingKeepsOwnStagedBlocks(t *testing.T) {
 	disk := newSwitchedDisk(vfs.NewMem())
 	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
-	disk.injectError(errorfs.OpFileSync, layout.StagedCopyDirectoryName, syscall.ENOSPC)
-	if err := s.rebuildIndex(); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("Rebuild = %v, expected ENOSPC", err)
+	disk.injectError(errorfs.OpFileSyncData, "/data/store-1/log", syscall.EIO)
+	if err := s.rebuildIndex(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Rebuild = %v, expected EIO", err)
 	}
 	disk.intercept.Store(nil)
 	requireNoError(t, s.rebuildIndex())
@@ -176,24 +155,8 @@ func TestIndexWithoutACatalogKeepsOwnStagedBlocks(t *testing.T) {
 	})
 }
 
-func TestRebuildWithOrphansKeepsOtherOwnStagedBlocks(t *testing.T) {
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
-	first, err := s.ReadStaged(new(uint64))
-	requireNoError(t, err)
-	orphans := packFileWriter{files: s.getOrphanFiles(), id: mergelog.FileID{Number: orphanFilesPerSalvage, Kind: mergelog.OrphanFile}}
-	requireNoError(t, orphans.finish(orphans.appendPack(first)))
-	if s.reopen(); !s.HasOrphans() {
-		t.Fatal("HasOrphans = false, expected true")
-	}
-	requireNoError(t, s.rebuildIndex())
-	for _, hash := range first.Hashes() {
-		own[hash] = true
-	}
-	s.requireExported(own)
-}
-
 // The records before the damage leave no block, or staged blocks.
-func TestCutOfTheLogKeepsOwnStagedBlocks(t *testing.T) {
+func TestDamagedLogKeepsOwnStagedBlocks(t *testing.T) {
 	runSeeds(t, 48, func(t *testing.T, random *rand.Rand) {
 		h, disk := generateHistory(t, random, 200), vfs.NewCrashableMem()
 		options := makeTestOptions(disk, 10_000)
@@ -232,7 +195,7 @@ func TestCutOfTheLogKeepsOwnStagedBlocks(t *testing.T) {
 			}
 		}
 		s.deliver(slices.DeleteFunc(slices.Clone(h.blocks), func(b *testBlock) bool { return own[b.hash] }), 20)
-		s.ingestOrphans()
+		s.settle()
 		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
 	})
 }
@@ -261,12 +224,12 @@ func TestDelayedRebuildKeepsBlocksThatWereStagedMeanwhile(t *testing.T) {
 	s.requireExported(own)
 }
 
-func TestKnownFaultKillBeforeADelayedRebuildLosesStagedBlocks(t *testing.T) {
+func TestKillBeforeADelayedRebuildKeepsStagedBlocks(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s, own := stageDuringRebuildDelay(t, disk)
 	s.options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 	s.reopen()
-	knownfault.ExpectFailure(t, len(s.listExported()) == len(own), "the copy lacks the blocks that were staged after it")
+	s.requireExported(own)
 }
 
 func TestDelayedRebuildOmitsBlocksThatWereDroppedMeanwhile(t *testing.T) {
@@ -287,11 +250,12 @@ func TestRebuildWaitsForRoomForTheLargestLogFile(t *testing.T) {
 	s.deliver(generateHistory(t, random, 200).blocks, 20)
 	s.reportIndexDamage(index.ErrCorrupt)
 	s.saveIndexDamage()
-	_ = disk.Remove(s.indexDirectory.Join(recovery.ReserveFileName))
-	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: rebuildStartBytes, TotalBytes: 1 << 30})
-	if err := s.CheckRoomForRebuild(); !errors.Is(err, ErrDiskFull) {
-		t.Fatalf("CheckRoomForRebuild = %v, expected ErrDiskFull", err)
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(s.files.MeasureSegments()), TotalBytes: 1 << 30})
+	if s.HasRoomToRebuild() {
+		t.Fatal("HasRoomToRebuild = true, expected false")
 	}
-	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(rebuildStartBytes + s.estimateSalvageBytes()), TotalBytes: 1 << 30})
-	requireNoError(t, s.CheckRoomForRebuild())
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(3 * s.files.MeasureSegments()), TotalBytes: 1 << 30})
+	if !s.HasRoomToRebuild() {
+		t.Fatal("HasRoomToRebuild = false, expected true")
+	}
 }

@@ -22,7 +22,6 @@ func TestSalvagedTabletSettlesFormat1OrphansWithoutAVerifiedHorizon(t *testing.T
 	neighbour.pruneLog()
 	tablet.restartWithRebuild()
 	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(time.Hour)
 	link := network.connect(tablet, neighbour)
 	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("key/19") })
 	network.maintainFor(time.Second)
@@ -31,7 +30,6 @@ func TestSalvagedTabletSettlesFormat1OrphansWithoutAVerifiedHorizon(t *testing.T
 	network.maintainUntil(time.Minute, "the tablet has the later blocks", func() bool { return tablet.hasKey("later/0") })
 	link.close(io.EOF)
 	neighbour.pruneLog()
-	tablet.orphans.nextPass = time.Time{}
 	network.connect(tablet, neighbour)
 	tablet.waitUntilReady()
 	tablet.requireStateOf(neighbour, "key/0", "key/19")
@@ -59,7 +57,7 @@ func TestSalvagedTabletDoesNotReissueFormat1WritesThatARelayHas(t *testing.T) {
 	tablet.restartWithRebuild()
 	network.connect(tablet, neighbour)
 	tablet.waitUntilReady()
-	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 	if versions := tablet.listVersions("key/9"); len(versions) != 1 {
 		t.Errorf("the overwritten key has the versions %v, expected one", versions)
 	}
@@ -91,7 +89,7 @@ func TestPrunedRelayAsksOtherRelaysAboutFormat1Orphans(t *testing.T) {
 		tablet.restartWithRebuild()
 		network.connect(tablet, witness)
 		tablet.waitUntilReady()
-		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 		if versions := tablet.listVersions("key/9"); len(versions) != 1 {
 			t.Errorf("with hasNeighbour = %t, the overwritten key has the versions %v, expected one", hasNeighbour, versions)
 		}
@@ -116,7 +114,7 @@ func TestLiveVersionKeepsEarlierFormat1WritesFromAReissue(t *testing.T) {
 	tablet.restartWithRebuild()
 	network.connect(tablet, witness)
 	tablet.waitUntilReady()
-	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 	if versions := tablet.listVersions("key/5"); len(versions) != 1 || !tablet.hasKey("unsent") {
 		t.Errorf("the overwritten key has the versions %v, expected one, and the unsent write", versions)
 	}
