@@ -27,7 +27,7 @@ Eight simulator seeds took 0.1 to 25 s each, and 7 s on average. One defect need
 | A patched Pebble without the stacks | Not tried. It needs a copy of the module, and removes Pebble's report of leaked iterators. |
 | Stages that each wait for their slowest step | Replaced. All Go steps start at once, and those without real timeouts have the lowest priority. |
 | A variable or a call in each long test | `TestMain` reads a variable before the test cache records it, so a cached short run would pass for a long one. A build tag and one list avoid that, and the race runner starts that list first. |
-| Several processes for the simulator's defects | Not done. Each defect runs seeds on every core until one fails, so most of that work is discarded. Try this first if that step is the longest. |
+| Several processes for the simulator's defects | Chosen. With 32 seeds at once for one defect after another, most of the work was discarded: on a busy machine that step had used 67 minutes of CPU time and 21 GB, and was the only one still running after 19 minutes. A search now starts with 3 seeds, and widens to 12. |
 
 ## The cases
 

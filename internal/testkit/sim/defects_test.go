@@ -4,6 +4,8 @@ package sim
 
 import (
 	"maps"
+	"os"
+	"os/exec"
 	"regexp"
 	"runtime"
 	"slices"
@@ -70,17 +72,35 @@ var violationByDefect = map[defect.Name]string{
 	defect.NoRollbackCheck:        `rollback: `,
 }
 
+// defectVariable names the defect of a child process. A defect is global, so only processes can search for several at once.
+const defectVariable = "DAGKV_TEST_DEFECT"
+
+// The first violation discards the seeds that run beside it, so a search starts with few workers, and each seed without one adds a worker.
+const minWorkerCount, maxWorkerCount = 3, 12
+
 func TestChecksDetectDefects(t *testing.T) {
+	if name := defect.Name(os.Getenv(defectVariable)); name != "" {
+		defect.Enable(name)
+		requireViolation(t, regexp.MustCompile(`^at \S+: `+violationByDefect[name]))
+		return
+	}
+	processSlots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/(minWorkerCount+1)))
 	for _, name := range slices.Sorted(maps.Keys(violationByDefect)) {
 		t.Run(string(name), func(t *testing.T) {
-			defect.Enable(name)
-			defer defect.Enable("")
-			requireViolation(t, regexp.MustCompile(`^at \S+: `+violationByDefect[name]))
+			t.Parallel()
+			processSlots <- struct{}{}
+			defer func() { <-processSlots }()
+			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestChecksDetectDefects$", "-test.v")
+			child.Env = append(os.Environ(), defectVariable+"="+string(name))
+			output, err := child.CombinedOutput()
+			if t.Logf("%s", output); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
 
-// requireViolation runs the seeds of CI on all cores, until one fails with an error that matches expected.
+// requireViolation runs the seeds of CI until one fails with an error that matches expected.
 func requireViolation(t *testing.T, expected *regexp.Regexp) {
 	seeds := make(chan uint64, len(scriptedSeeds)+len(rareSeeds)+minCoveringSeedCount)
 	for _, seed := range slices.Concat(scriptedSeeds, rareSeeds) {
@@ -92,7 +112,12 @@ func requireViolation(t *testing.T, expected *regexp.Regexp) {
 	close(seeds)
 	var isDetected atomic.Bool
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	var workerCount atomic.Int64
+	var startWorker func()
+	startWorker = func() {
+		if workerCount.Add(1) > int64(min(maxWorkerCount, runtime.GOMAXPROCS(0))) {
+			return
+		}
 		workers.Go(func() {
 			for seed := range seeds {
 				if isDetected.Load() {
@@ -103,8 +128,12 @@ func requireViolation(t *testing.T, expected *regexp.Regexp) {
 				if _, err := runScenario(w, seed); err != nil && expected.MatchString(err.Error()) && !isDetected.Swap(true) {
 					t.Logf("seed %d: %.200v", seed, err)
 				}
+				startWorker()
 			}
 		})
+	}
+	for range minWorkerCount {
+		startWorker()
 	}
 	if workers.Wait(); !isDetected.Load() {
 		t.Errorf("none of %d seeds failed with %q", cap(seeds), expected)
