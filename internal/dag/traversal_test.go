@@ -10,7 +10,6 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/store"
 )
 
 // listHistory returns the indexes of the stored blocks that heads do not cover, in the order of a Traversal.
@@ -28,34 +27,6 @@ func (s *server) listHistory(t *testing.T, g *graph, heads ...int) (indexes []in
 		for _, index := range visit.Indexes {
 			indexes = append(indexes, g.indexes[visit.Source.Hashes()[index].ID()])
 		}
-	}
-}
-
-// A hole ends within a pack. The dot of a forked block cannot tell its hole, so the fill of a later hole takes the last pruned block.
-func TestTraversalFindsAPrunedParentOfTheSamePackInALaterFill(t *testing.T) {
-	g, random := &graph{}, rand.New(rand.NewPCG(1, 1))
-	tip := g.addChain(t, g.add(t), 600)
-	s := openServer(t, random, g, g.findAncestors(tip))
-	requireNoError(t, s.Checkpoint())
-	s.prune(t, 400)
-	child := int(s.View().GetPrunedEnd())
-	source, err := s.ReadPack(uint64(child), store.DecodeLinks)
-	if requireNoError(t, err); source.First == uint64(child) {
-		t.Fatalf("the hole ends at position %d, expected a position within a pack", child)
-	}
-	parent := child - 1
-	branch := g.add(t, parent)
-	s.mergeState(t, g, g.findAncestors(tip, branch))
-	storedCount, err := s.FillHole(s.View().Holes[1].Range, g.buildPack(t, parent, branch))
-	if requireNoError(t, errors.Join(err, s.Sync())); storedCount != 2 {
-		t.Fatalf("FillHole stored %d blocks, expected 2", storedCount)
-	}
-
-	if history := s.listHistory(t, g); !slices.Equal(history[:2], []int{parent, child}) {
-		t.Errorf("the history starts with the blocks %v, expected %d and %d", history[:2], parent, child)
-	}
-	if history := s.listHistory(t, g, child); slices.Contains(history, parent) || !slices.Contains(history, branch) {
-		t.Errorf("the history after block %d is %v, expected %d and not %d", child, history, branch, parent)
 	}
 }
 
@@ -82,12 +53,15 @@ func TestTraversalListsALogBlockBeforeItsFilledChild(t *testing.T) {
 				}
 				s.order = append(s.order, indexes...)
 			}
-			s.mergeState(t, g, g.findAncestors(counted, child, branch))
+			members := g.findAncestors(counted, child, branch)
+			members[forked] = false // Its dot is counted already.
+			s.mergeState(t, g, members)
+			s.requireFill(t, g, 0, first, counted)
 			storedCount, err := s.FillHole(s.View().Holes[1].Range, g.buildPack(t, forked, branch))
 			if requireNoError(t, errors.Join(err, s.Sync())); storedCount != 2 {
 				t.Fatalf("FillHole stored %d blocks, expected 2", storedCount)
 			}
-			if history, expected := s.listHistory(t, g), []int{genesis, parent, forked, child, branch}; !slices.Equal(history, expected) {
+			if history, expected := s.listHistory(t, g), []int{genesis, first, counted, parent, forked, child, branch}; !slices.Equal(history, expected) {
 				t.Errorf("the history is %v, expected %v", history, expected)
 			}
 		})
@@ -149,5 +123,43 @@ func (s *server) requireFill(t *testing.T, g *graph, holeIndex int, indexes ...i
 	storedCount, err := s.FillHole(s.View().Holes[holeIndex].Range, g.buildPack(t, indexes...))
 	if requireNoError(t, errors.Join(err, s.Sync())); storedCount != len(indexes) {
 		t.Fatalf("FillHole stored %d of the blocks %v, expected all", storedCount, indexes)
+	}
+}
+
+// A store merges a block whose parent only a count covers, and then fills that hole.
+func TestHistoryIsIncompleteWithoutALateParent(t *testing.T) {
+	const genesis, first, counted, parent, forked, child = 0, 1, 2, 3, 4, 5
+	g := &graph{}
+	g.add(t)
+	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 1}, genesis)
+	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 2}, first)
+	g.addWithDot(t, block.Dot{Writer: 8, Sequence: 1}, genesis)
+	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 1}, parent)
+	g.addWithDot(t, block.Dot{Writer: 9, Sequence: 1}, forked)
+	s := openServer(t, rand.New(rand.NewPCG(1, 1)), g, g.findAncestors(genesis))
+	s.mergeState(t, g, g.findAncestors(counted))
+	result, err := s.Ingest(g.buildPack(t, child), nil, time.Time{})
+	if requireNoError(t, errors.Join(err, s.Sync())); result.Merged != 1 {
+		t.Fatalf("Ingest = %+v, expected the count of the other branch to cover the parent", result)
+	}
+	s.requireFill(t, g, 0, first, counted)
+	if isMerged, err := s.IsMerged(g.getLink(forked).Ref()); isMerged || err != nil {
+		t.Fatalf("IsMerged = %t, %v, expected that no count covers a block once the hole is filled", isMerged, err)
+	}
+
+	requireNoError(t, errors.Join(s.CheckFilledHistory(), s.CheckFilledHistory()))
+	if view := s.View(); view.CountUnstored() == 0 || len(view.Holes) != 2 {
+		t.Fatalf("%d blocks are unstored in %d holes, expected at least 1 in 2 holes", view.CountUnstored(), len(view.Holes))
+	}
+	traversal, err := dag.NewTraversal(s.Store, block.ListRefs(g.listLinks([]int{counted, child})))
+	if requireNoError(t, err); !traversal.HasIncompleteHole() {
+		t.Error("HasIncompleteHole = false for a reader that has passed the child, expected true")
+	}
+
+	s.requireFill(t, g, 1, parent, forked)
+	requireNoError(t, s.CheckFilledHistory())
+	history, expected := s.listHistory(t, g), []int{genesis, first, counted, parent, forked, child}
+	if !slices.Equal(history, expected) || s.View().CountUnstored() != 0 {
+		t.Errorf("the history is %v with %d unstored blocks, expected %v and 0", history, s.View().CountUnstored(), expected)
 	}
 }

@@ -32,7 +32,7 @@ func makeChunks() (chunks [][]byte) {
 			compact.addBase(0, bytes.Replace(value, []byte("1234"), []byte("1"), 1))
 		}
 	}
-	chunks = append(chunks, appendDigest(compact.encodeCompact()))
+	chunks = append(chunks, appendDigest(compact.appendNameColumns(compact.encodeCompact())))
 	context := contextChunk{through: lastWriter, entries: []store.ContextEntry{{Writer: dot.Writer, Count: 7, Check: 9}}}
 	target := Target{Heads: []block.Link{{Dot: dot}}, BlockCount: 9}
 	return append(chunks, context.encode(), encodeDigests([]byte("a"), []store.RangeDigest{{Through: []byte("m"), Sum: 1}, {Sum: 2}}), target.EncodeChunk(), appendDigest([]byte{Format, kindNeedsFilter}))
@@ -86,6 +86,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	for _, request := range []Request{
 		{Base: []block.Ref{{Dot: dot}}, IsContext: true, AfterWriter: 3, ThroughWriter: 9},
 		{Interval: Interval{[]byte("a"), []byte("z")}, SkipThrough: block.Version{Time: 1}, Keys: [][]byte{[]byte("b"), []byte("c")}},
+		{IsListing: true, Excluded: []Interval{{[]byte("b"), []byte("c")}}},
 		{Filter: &Filter{Behind: []block.Dot{dot}, End: lastWriter}},
 		{Keys: [][]byte{[]byte("b")}, HeldNames: [][]store.Name{{{Time: 1, Check: 2}}}, OmitsMarkers: true},
 	} {

@@ -215,7 +215,11 @@ func TestCoderFaultFallsBackToPlainChunks(t *testing.T) {
 			}
 			// A wrong checksum under a correct digest is what a coder that changes a value produces.
 			compactCount++
-			body[len(body)-1] ^= 1
+			names := chunkBuilder{}
+			for _, version := range chunk.Versions {
+				names.addNames(version)
+			}
+			body[len(body)-len(names.appendNameColumns(nil))-1] ^= 1
 			faulty, err := DecodeChunk(appendDigest(body))
 			requireNoError(t, err)
 			*chunk = *faulty

@@ -311,12 +311,14 @@ func (r *replica) install(d *Download) store.InstallResult {
 	return result
 }
 
-// mergeState takes the state of source in one connection, and returns the number of versions that arrived.
+// mergeState takes the state of source in one connection, and returns the number of versions that arrived outside listings.
 func (r *replica) mergeState(source *replica, isExclusive bool) (versionCount int) {
 	r.t.Helper()
 	c := source.openSender().connect(r.startDownload())
 	c.isExclusive, c.onChunk = isExclusive, func(chunk *Chunk) error {
-		versionCount += len(chunk.Versions)
+		if len(chunk.Versions) > 0 && !c.download.request.IsListing {
+			versionCount += len(chunk.Versions)
+		}
 		return nil
 	}
 	requireNoError(r.t, c.run())

@@ -15,12 +15,13 @@ func (m *model) hasFalseCounts() bool { return m.hasLegacy || m.hasClones || m.h
 // check finishes the deferred work of r, and compares all that it shows with the oracle.
 func (m *model) check(r *member) {
 	r.finishMaintenance()
+	r.logged = r.logged.unite(makeSet(m.readLog(r.Store, 0)))
 	view := r.View()
 	merged := m.findViewHistory(view)
 	if r.installing != nil && merged.includes(r.installing) {
 		r.merged = r.merged.unite(r.installing)
 	}
-	r.installing, r.logged = nil, r.logged.unite(makeSet(m.readLog(r.Store, 0)))
+	r.installing = nil
 	isExact := !m.hasFalseCounts() || len(view.Holes) == 0 && view.CorrectionCount == 0
 	if isExact {
 		m.checkHistory(r, merged)

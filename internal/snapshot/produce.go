@@ -193,12 +193,22 @@ func (p *Producer) seekScanner(after []byte) (err error) {
 	return nil
 }
 
-// readNextKey seeks to the next listed key, if there are any.
+// readNextKey seeks to the next listed key, if there are any, and past the excluded ones.
 func (p *Producer) readNextKey() ([]byte, []store.Entry, error) {
 	if rest := p.listRemainingKeys(); len(rest) > 0 {
 		p.scanner.SkipBelow(rest[0])
 	}
-	return p.scanner.Next()
+	key, entries, err := p.scanner.Next()
+	for _, excluded := range p.remaining.Excluded {
+		if err != nil || bytes.Compare(key, excluded.After) <= 0 {
+			break
+		}
+		if excluded.contains(key) {
+			p.scanner.SkipBelow(append(slices.Clip(excluded.Through), 0))
+			key, entries, err = p.scanner.Next()
+		}
+	}
+	return key, entries, err
 }
 
 // listRemainingKeys returns the listed keys after scannedKey.

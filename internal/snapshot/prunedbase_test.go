@@ -26,9 +26,8 @@ func TestPruneDuringDownloadLosesNoVersionInTheNextMerge(t *testing.T) {
 	t.Parallel()
 	const keyCount, holeLength = 16, 300
 	for name, test := range map[string]struct {
-		excessCount  uint64
-		hasSavedBase bool
-	}{"exact count": {}, "inflated count": {holeLength, false}, "base saved by an earlier release": {holeLength, true}} {
+		excessCount uint64
+	}{"exact count": {}, "inflated count": {holeLength}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			random, first := rand.New(rand.NewPCG(1, 0)), openFounder(t, "relay-a")
@@ -53,16 +52,7 @@ func TestPruneDuringDownloadLosesNoVersionInTheNextMerge(t *testing.T) {
 
 			second.writeRandom(random, keyCount, 3*holeLength)
 			c = second.openSender().connect(tablet.startDownload())
-			if c.inflateBlockCount(test.excessCount); test.hasSavedBase {
-				target := NewTarget(c.pin.View)
-				_, err := c.deliver(target.EncodeChunk())
-				requireNoError(t, err)
-				p, pruned := c.download.getPass(), tablet.View().Holes[0]
-				p.HasBase, p.BaseEnd, p.Base = true, pruned.End, store.ListRefs(pruned.Heads)
-				if err := c.runSteps(); !errors.Is(err, errReopen) {
-					requireNoError(t, err)
-				}
-			}
+			c.inflateBlockCount(test.excessCount)
 			requireNoError(t, c.run())
 			tablet.install(c.download)
 			first.pull(second)

@@ -55,7 +55,7 @@ func TestStateMergeShowsAPurge(t *testing.T) {
 		name         string
 		isCollected  bool
 		versionCount int
-	}{{"markers", false, purgeTestKeyCount / 10}, {"listing", true, purgeTestKeyCount * 9 / 10}} {
+	}{{"markers", false, purgeTestKeyCount / 10}, {"verification", true, 0}} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			relay := openFounder(t, "relay")

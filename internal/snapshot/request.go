@@ -39,6 +39,8 @@ type Request struct {
 	// IsListing asks for the live versions of Interval or Keys, changed or not, and for nothing else about them.
 	// IsDigests asks for one chunk of range digests after After. See verify.go.
 	IsListing, IsDigests bool
+	// Excluded are the ascending parts of Interval that a listing omits. Each has an upper bound.
+	Excluded []Interval
 	// OmitsMarkers excludes the markers of purges.
 	OmitsMarkers bool
 	// NeedsPlain excludes compact chunks.
@@ -48,6 +50,25 @@ type Request struct {
 // allowsSharing reports whether the next chunk depends only on Base, Interval and OmitsMarkers.
 func (r *Request) allowsSharing() bool {
 	return r.Filter == nil && r.Keys == nil && !r.IsListing && !r.NeedsPlain && r.SkipThrough == block.Version{}
+}
+
+// listIncluded returns the parts of interval that are not excluded.
+func (r *Request) listIncluded(interval Interval) (parts []Interval) {
+	for _, excluded := range r.Excluded {
+		if interval.contains(excluded.After) {
+			parts = append(parts, Interval{interval.After, excluded.After})
+		}
+		if len(interval.Through) > 0 && bytes.Compare(excluded.Through, interval.Through) >= 0 {
+			if bytes.Compare(excluded.After, interval.Through) <= 0 {
+				return parts
+			}
+			break
+		}
+		if bytes.Compare(excluded.Through, interval.After) > 0 {
+			interval.After = excluded.Through
+		}
+	}
+	return append(parts, interval)
 }
 
 // Filter describes a history by its difference to the target's context. It serves
@@ -88,7 +109,10 @@ func (r *Request) Encode() []byte {
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
 	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, r.AcceptsEdits), r.IsListing), r.NeedsPlain)
 	encoded = appendFilter(codec.AppendBool(codec.AppendBool(encoded, r.IsDigests), r.OmitsMarkers), r.Filter)
-	encoded = codec.AppendBool(encoded, r.HeldNames != nil)
+	encoded = codec.AppendUints(codec.AppendBool(encoded, r.HeldNames != nil), uint64(len(r.Excluded)))
+	for _, excluded := range r.Excluded {
+		encoded = codec.AppendBytes(codec.AppendBytes(encoded, excluded.After), excluded.Through)
+	}
 	previous := r.After
 	for i, key := range r.Keys {
 		shared := countSharedBytes(key, previous)
@@ -112,7 +136,14 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	reader.Fill(version[:])
 	r.SkipThrough, r.AcceptsEdits, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool(), reader.Bool()
 	r.IsDigests, r.OmitsMarkers, r.Filter = reader.Bool(), reader.Bool(), readFilter(reader)
-	hasHeldNames := reader.Bool()
+	hasHeldNames, excludedEnd := reader.Bool(), r.After
+	for range reader.Count(maxListedRanges) {
+		excluded := Interval{readKey(reader), readKey(reader)}
+		if !r.IsListing || bytes.Compare(excluded.After, excludedEnd) < 0 || !excluded.contains(excluded.Through) {
+			reader.Failf("the excluded interval after key %q is invalid or out of order", excluded.After)
+		}
+		r.Excluded, excludedEnd = append(r.Excluded, excluded), excluded.Through
+	}
 	for previous, size := r.After, 0; reader.Len() > 0; {
 		shared := reader.Count(len(previous))
 		key := slices.Concat(previous[:shared], reader.Next(reader.Count(block.MaxKeyBytes-shared)))

@@ -20,7 +20,7 @@ const (
 	// maxAheadKeys is the number of keys in a range from which its listing is the cheaper one.
 	maxAheadKeys = 256
 	// maxListedRanges bounds the differing keys that one listing can queue.
-	maxListedRanges = 16
+	maxListedRanges = 64
 )
 
 // verifier has the progress of a verification with the current target, beyond progress.VerifiedThrough.
@@ -51,6 +51,20 @@ func (v *verifier) passThrough(through []byte) {
 		v.ranges = v.ranges[1:]
 	}
 	v.after, v.isAtEnd = bytes.Clone(through), len(through) == 0
+}
+
+// selectListedRanges extends request over the next ranges that differ, of which the first is ranges[0].
+func (v *verifier) selectListedRanges(request *Request) {
+	for i, count, size := 0, 0, 0; i < len(v.ranges) && count < maxListedRanges && size < maxListedBytes; i++ {
+		if !v.ranges[i].needsListing() {
+			continue
+		}
+		if i > 0 && !v.ranges[i-1].needsListing() {
+			request.Excluded = append(request.Excluded, Interval{request.Through, v.ranges[i-1].Through})
+			size += len(request.Through) + len(v.ranges[i-1].Through)
+		}
+		request.Through, count = v.ranges[i].Through, count+1
+	}
 }
 
 // needsVerification reports whether the download may omit keys that the installation needs.
@@ -91,10 +105,8 @@ func (d *Download) verifyKeys() (*Step, error) {
 		return nil, nil
 	case len(v.ranges) == 0:
 		request.IsDigests = true
-	case v.ranges[0].needsListing():
-		for i := 0; i < min(len(v.ranges), maxListedRanges) && v.ranges[i].needsListing(); i++ {
-			request.Through = v.ranges[i].Through
-		}
+	case !slices.ContainsFunc(v.ranges, func(r comparedRange) bool { return len(r.aheadKeys) > 0 }):
+		v.selectListedRanges(request)
 	default:
 		size := 0
 		for _, compared := range v.ranges {
@@ -270,7 +282,7 @@ func (d *Download) compareListing(peer *store.Snapshot, chunk *Chunk) error {
 			d.queueKey(key)
 		}
 	}
-	err := d.visitExpectedKeys(&d.verifier.listingCursor, chunk.Interval, func(expected *expectedKey) (err error) {
+	compareKey := func(expected *expectedKey) (err error) {
 		var versions []block.Version
 		if queueKeysBelow(expected.key); len(listing) > 0 && bytes.Equal(listing[0].Key, expected.key) {
 			_, versions = takeListedKey(&listing)
@@ -291,7 +303,13 @@ func (d *Download) compareListing(peer *store.Snapshot, chunk *Chunk) error {
 			}
 		}
 		return err
-	})
+	}
+	var err error
+	for _, interval := range d.request.listIncluded(chunk.Interval) {
+		if err == nil {
+			err = d.visitExpectedKeys(&d.verifier.listingCursor, interval, compareKey)
+		}
+	}
 	if err == nil && len(absent.dots) > 0 {
 		err = storeAbsentKeys()
 	}

@@ -57,7 +57,7 @@ func (s *Store) fillHole(positions Range, p *pack.Pack) (storedCount int, err er
 	}
 	isSelected, missing := frontier.FollowLinks(fill.Missing, p, func(tableIndex int) bool {
 		owner := owners[tableIndex]
-		// The dot of a head may mislead, if its writer has a fork that is not known yet.
+		// The dot of a head may mislead, if its writer was cloned.
 		if owner == holeIndex || owner == storedOwner || slices.Contains(fill.Missing, p.GetLink(tableIndex)) {
 			return owner == storedOwner
 		}
@@ -117,6 +117,10 @@ func (s *Store) findOwners(view *View, holeIndex int, p *pack.Pack) (owners []in
 		}
 		if err != nil {
 			return nil, err
+		}
+		// A clone's dot can point to a hole that is complete without its block.
+		if owner := owners[i]; owner != storedOwner && owner < holeIndex && view.Fills.CountUnstored(view.Holes[owner]) == 0 {
+			owners[i], isCertain = holeIndex, false
 		}
 		isNew[i] = owners[i] == holeIndex && isCertain && !isMissing[hash]
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -170,9 +171,15 @@ func (s *Store) FindParentPosition(source *LogPack, tableIndex uint16) (position
 	view := s.View()
 	position = source.GetPosition(tableIndex)
 	// A fill follows hashes, so after a clone it may take a block that the state lacks. That block is merged later, and the log has it too.
-	mayBeInLog := IsFilledPosition(position) && view.End != view.BlockCount
+	mayBeInLog := IsFilledPosition(position) && !view.hasRegularFill(GetFilledHoleEnd(position))
 	if position != unknownPosition && !view.IsUnstored(position) && !mayBeInLog {
 		return position, true, nil
 	}
 	return s.findStored(view, source.Table[tableIndex].ID())
+}
+
+// hasRegularFill reports whether the hole that ends at end is filled with as many blocks as its state merge has counted.
+func (v *View) hasRegularFill(end uint64) bool {
+	index := slices.IndexFunc(v.Fills, func(fill Fill) bool { return fill.Hole.End == end })
+	return index >= 0 && len(v.Fills[index].Missing) == 0 && v.Fills[index].Positions.Len() == v.Fills[index].Hole.Len() && v.End == v.BlockCount
 }

@@ -37,7 +37,11 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, ref.ID))
 		return unknownPosition, value != nil, err
 	}
-	found, err = s.isCounted(causal.Unstored, ref.Dot)
+	if found, err = s.isCounted(causal.Unstored, ref.Dot); found {
+		if view := s.GetLatestView(); view.knowsAllHashes() {
+			_, found, err = s.findStored(view, ref.ID)
+		}
+	}
 	return unknownPosition, found, err
 }
 

@@ -30,7 +30,7 @@ func (c testContext) Visit(visit func(ContextEntry) error) (err error) {
 // prepareSnapshot returns the installation of contained, a set of format 2 blocks that is closed under ancestors.
 func (s *testStore) prepareSnapshot(h *history, contained blockSet) *Installation {
 	context, heads, dots := make(testContext), h.findTips(contained), make(map[uint64]block.Dot)
-	snapshot := Snapshot{Genesis: h.blocks[0].hash, Context: context}
+	snapshot := Snapshot{Genesis: h.blocks[0].hash, Context: context, SharedHeads: contained}
 	for _, b := range h.blocks {
 		if hashPrefix := b.hash.ID().HashPrefix(); contained[b.hash] {
 			context[b.Dot.Writer], dots[hashPrefix] = causal.NewEntry(b.Dot, hashPrefix, 0), b.Dot

@@ -138,6 +138,9 @@ type Store struct {
 	// remoteEnd follows the last block from a peer. The counts are those of View.
 	remoteEnd, snapshotCount, irregularCount uint64
 
+	// lastHistoryCheck belongs to the caller of CheckFilledHistory.
+	lastHistoryCheck historyCheck
+
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
 	// savedHoleHeads is the content of layout.HoleHeadsFileName, or nil if that is unknown.

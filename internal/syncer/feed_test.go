@@ -44,8 +44,8 @@ func TestLateAncestorsAreAGapOnATablet(t *testing.T) {
 	end.close(nil)
 	for _, stage := range []string{"the whole merge", "pruning"} {
 		logEnd := tablet.store.View().End
-		if count := tablet.store.View().CountUnstored(); count < 8 {
-			t.Errorf("after %s %d blocks are unstored, expected at least the genesis block and both branches, 8", stage, count)
+		if count := tablet.store.View().CountUnstored(); count < 7 {
+			t.Errorf("after %s %d blocks are unstored, expected at least 7: the genesis block, the long branch and one for the repair", stage, count)
 		}
 		if ends := tablet.listGapEnds(cursor, 0); !slices.Equal(ends, []uint64{logEnd}) {
 			t.Errorf("after %s the gaps end at %v, expected %d", stage, ends, logEnd)
@@ -80,7 +80,7 @@ func TestRelayFillsLateAncestors(t *testing.T) {
 			relay.close()
 			relay.open()
 			network.connect(relay, source)
-			network.maintainUntil(time.Minute, "the history is complete", relay.hasCompleteHistory)
+			network.maintainUntil(time.Minute, "the history is complete", func() bool { return relay.hasKey("short/0") && relay.hasCompleteHistory() })
 			if hashes := relay.listHistory(nil); len(hashes) != 9+laterCount || len(relay.listGapEnds(nil, 0)) > 0 {
 				t.Errorf("the relay lists %d blocks and the gaps %v, expected %d and none", len(hashes), relay.listGapEnds(nil, 0), 9+laterCount)
 			}

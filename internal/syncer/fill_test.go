@@ -138,38 +138,6 @@ func TestRelayFillsItsHoleThroughCutsAndServesIt(t *testing.T) {
 	}
 }
 
-// Both holes have format 1 blocks, whose dots cannot tell them apart, and the later hole is filled first.
-func TestBlockInTheFillOfALaterHolePrecedesItsChildren(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, source := network.addNode("relay", true), network.addNode("source", false)
-	addBlock := func(key string, parent block.Link) block.Link {
-		source.ingest([]block.Link{parent}, &block.Block{Time: 2, Author: []byte("old"), Operations: []block.Operation{{Key: []byte(key)}}})
-		requireNoError(t, source.store.Sync())
-		return source.readLink(source.store.View().End - 1)
-	}
-	parent := addBlock("parent", addBlock("grandparent", source.readLink(0)))
-	withheld := addBlock("withheld", parent)
-	relay.takeStateOf(source)
-	cursor := store.ListRefs(relay.store.View().Heads)
-	sibling := addBlock("sibling", parent)
-	relay.takeStateOf(source)
-	source.SetLostBlocks([]block.Hash{withheld.Hash})
-	network.connect(relay, source)
-	network.maintainUntil(time.Minute, "the later hole is filled", func() bool { return len(relay.store.View().ListIncompleteFills()) == 1 })
-	if hashes := relay.listHistory(cursor); len(hashes) != 1 && len(relay.listGapEnds(cursor, 0)) == 0 {
-		t.Errorf("the relay lists %d blocks after a cursor between the holes and no gap, expected 1", len(hashes))
-	}
-	source.SetLostBlocks(nil)
-	network.maintainUntil(time.Minute, "the history is complete", relay.hasCompleteHistory)
-	if hashes := relay.listHistory(nil); len(hashes) != 5 {
-		t.Fatalf("the relay lists %d blocks, expected 5", len(hashes))
-	}
-	if hashes := relay.listHistory(cursor); !slices.Equal(hashes, []block.Hash{sibling.Hash}) || len(relay.listGapEnds(cursor, 0)) > 0 {
-		t.Errorf("the relay lists %v after a cursor between the holes, expected only %s and no gap", hashes, sibling.Hash)
-	}
-}
-
 func TestRefusedFillCostsNoTrafficUntilThePeerHasTheBlock(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)

@@ -32,6 +32,9 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	hasDiskWork = r.maintainErasure(ctx, now) || hasDiskWork
 	if step == download.StepNone {
 		r.discardUnneededDownload(now)
+		if err := r.store.CheckFilledHistory(); err != nil {
+			r.logger.Debug("cannot check the filled history yet", "error", err)
+		}
 	}
 	hasSpaceWork := r.maintainSpace(ctx, now)
 	hasDiskWork = r.maintainPurges(now) || hasDiskWork

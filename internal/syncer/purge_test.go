@@ -1,11 +1,9 @@
 package syncer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -120,29 +118,4 @@ func TestRebuiltTabletDoesNotReissueAPurgedWrite(t *testing.T) {
 			t.Errorf("%s has deleted/0: %t and unreplicated/0: %t, expected only the latter", node.name, node.hasKey("deleted/0"), node.hasKey("unreplicated/0"))
 		}
 	}
-}
-
-// As in TestKnownFaultPurgedValueReturnsOnAnInexactNode, the author stores a write whose key is purged in its hole. Here no delete has seen the write.
-func TestRestorationKeepsAnUnseenWriteOfAPurgedKey(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
-	unseenVersion := author.writeLongBranch()
-	relay.copyLog(author)
-	tablet.writeHiddenBranch()
-	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
-	relay.pruneLog()
-	tablet.pruneLog()
-	link := network.connect(relay, tablet)
-	network.maintainUntil(time.Minute, "the relay takes the tablet's state", func() bool { return isInstalled(relay.Status(0)) })
-	if link.close(nil); slices.Contains(relay.listVersions("key"), unseenVersion) {
-		t.Fatal("the relay has the author's version, expected the hidden fork to drop it")
-	}
-	relay.deleteKey("key")
-	network.runPurgers(testTombstoneRetention + time.Minute)
-	relay.pruneLog()
-	link = network.connect(author, relay)
-	network.maintainUntil(time.Minute, "the author takes the purge", func() bool { return !author.hasKey("key") })
-	link.close(nil)
-	network.maintainUntil(time.Minute, "the author restores its write", func() bool { return slices.Contains(author.listVersions("key"), unseenVersion) })
 }

@@ -55,6 +55,7 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	}
 }
 
+// Both branches are later than the purged tombstone. TestKnownFaultCollectedPurgeHidesAnEarlierFork has an earlier one.
 func TestUnsharedPurgeHidesNoFork(t *testing.T) {
 	t.Parallel()
 	for name, distributePurge := range map[string]func(purger, receiver, sender *testNode){

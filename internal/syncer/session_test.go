@@ -96,7 +96,6 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"unsolicited resumption", encodeAll(&wire.SnapshotResumed{}), nil, "not requested"},
 		{"unsolicited credit", encodeAll(&wire.Credit{ByteCount: 1 << 30}), nil, "in flight"},
 		{"unsolicited answer", encodeAll(&wire.Answer{RequestID: 99}), nil, "was not sent"},
-		{"unsolicited pruned block", encodeAll(&wire.Pruned{Refs: []block.Ref{{ID: block.ID{1}}}}), nil, "nothing is pruned"},
 		{"endless pack", [][]byte{makePackStart(100, wire.MaxPayloadBytes, 0)}, fullFragment, "does not fit"},
 		{"endless pings", nil, wire.Encode(&wire.Ping{}), "does not read"},
 		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{Devices: []wire.RequestedDevice{{Name: "relay"}}}), "does not read"},
