@@ -30,6 +30,9 @@ Those two exceptions carry the unsigned purges and those of an old CA, and need 
 
 A revocation does not invalidate a signature. An isolated relay purges as the root of its own partition. If it then fails and is revoked, only tablets have its last purge, and they could never upload again.
 
+The time limit is the greatest time of a purged tombstone, so one tombstone from a clock 100 years ahead made it useless for good. The simulator showed that, as versions lost under
+that limit in seeds with a clone and a wrong clock. A modified device could have done it on purpose. A relay now keeps a tombstone that is dated after its own clock.
+
 ## What remains
 
 - A node that is not ready trusts its peers' purges, as it trusts their whole state.

@@ -31,14 +31,15 @@ type Purges = frontier.Purges
 type PurgeWitnesses = frontier.PurgeWitnesses
 
 // FindPurges returns the operations of one block that purges the next keys after startAfter whose live versions are all tombstones
-// below log position end. lastKey is nil after the last key. The write fails with ErrConditionFailed if one of those keys has changed.
+// below log position end, and not dated after the clock. lastKey is nil after the last key. The write fails with ErrConditionFailed if one of those keys has changed.
 func (s *Store) FindPurges(startAfter []byte, end uint64) (operations []Operation, lastKey []byte, err error) {
 	scanner, err := s.NewScanner(nil, startAfter)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, scanner.Close()) }()
-	view := s.View()
+	// A tombstone from a wrong clock would raise the time limit of every later purge, below which a merge trusts absence.
+	view, now := s.View(), s.options.Now().UnixMilli()
 	if hole, found := view.FindNextHole(end); found && hole.First > 0 {
 		end = min(end, hole.Stamp) // The versions that a state merge installs have that position.
 	}
@@ -47,7 +48,7 @@ func (s *Store) FindPurges(startAfter []byte, end uint64) (operations []Operatio
 			live = live[:min(1, len(live))]
 		}
 		return len(live) > 0 && !slices.ContainsFunc(live, func(entry Entry) bool {
-			return !entry.Deleted || entry.Position >= end
+			return !entry.Deleted || entry.Position >= end || int64(entry.Version.Time) > now
 		})
 	}
 	for keyCount, size := 0, 0; keyCount < maxPurgeScanKeys && size < maxPurgeBytes && len(operations) < maxPurgeOperations; keyCount++ {

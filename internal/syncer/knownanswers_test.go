@@ -22,25 +22,6 @@ func TestKnownFaultDeviceForgesAnAuthor(t *testing.T) {
 	expectFailure(t, !relay.hasKey("forged"), "the relay has merged a write under the name of another device")
 }
 
-// The modified device counts the blocks of another writer without having their versions. Its purge of another key makes that plausible.
-func TestKnownFaultInflatedContextErasesAKey(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, modified := network.addNode("tablet", false), network.addNode("modified", true)
-	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "erased")
-	tablet.pruneLog()
-	for sequence := uint64(1); sequence <= 3; sequence++ {
-		modified.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "other")
-	}
-	modified.deleteKey("purged")
-	network.runPurgers(testTombstoneRetention + time.Minute)
-	modified.pruneLog()
-	modified.disableDownloads()
-	network.connect(tablet, modified)
-	network.maintainFor(time.Minute)
-	expectFailure(t, tablet.hasKey("erased"), "a key that no block has deleted has no version")
-}
-
 // The relay has pruned a longer branch of the cloned writer, so it takes the parent of the tablet's write for merged.
 func TestKnownFaultHiddenForkShowsAWriteWithoutItsAncestor(t *testing.T) {
 	t.Parallel()
@@ -53,22 +34,6 @@ func TestKnownFaultHiddenForkShowsAWriteWithoutItsAncestor(t *testing.T) {
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the relay has the tablet's write", func() bool { return relay.hasKey("descendant") })
 	expectFailure(t, relay.hasKey("ancestor"), "a write is visible without its ancestor")
-}
-
-func TestKnownFaultLateEditRevivesAPurgedKey(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	tablet.write("deleted", 1) // Its time precedes that of the delete.
-	relay.deleteKey("deleted/0")
-	if network.runPurgers(testTombstoneRetention + time.Minute); relay.hasKey("deleted/0") {
-		t.Fatal("the relay has not purged the tombstone")
-	}
-	network.connect(tablet, relay)
-	network.converge(time.Minute)
-	live, err := relay.store.FindVersions([]byte("deleted/0"))
-	requireNoError(t, err)
-	expectFailure(t, len(live) == 0 || live[0].Deleted, "a deleted key has a value that is older than its delete")
 }
 
 func TestKnownFaultRestoredRelaysServeBeforeALateTabletDials(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
@@ -70,4 +71,45 @@ func TestUnprovenPurgeComesFromARelayOrDuringARecovery(t *testing.T) {
 			t.Errorf("%s: the wiped relay has not taken the purge and the later write", name)
 		}
 	}
+}
+
+func TestInflatedContextErasesNoKey(t *testing.T) {
+	t.Parallel()
+	for name, signer := range unprovenSigners {
+		for _, claimsPurge := range []bool{false, true} {
+			network := newTestNetwork(t)
+			tablet, modified := network.addNode("tablet", false), network.addNode("modified", false)
+			tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "kept")
+			tablet.pruneLog()
+			for sequence := uint64(1); sequence <= 3; sequence++ {
+				modified.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "other")
+			}
+			if modified.deleteKey("purged"); claimsPurge {
+				modified.writePurge("purged", signer)
+			}
+			modified.pruneLog()
+			modified.disableDownloads()
+			network.maintainFor(5 * time.Second) // It collects the marker.
+			end := network.connect(tablet, modified)
+			network.maintainFor(time.Minute)
+			isRefused := errors.Is(errors.Join(end.err, end.peer.err), purgeproof.ErrUnproven)
+			if !tablet.hasKey("kept") || isRefused != claimsPurge || tablet.hasKey("other") == claimsPurge {
+				t.Errorf("%s, claimsPurge = %t: the tablet has its key: %t, and the connection's error is %v", name, claimsPurge, tablet.hasKey("kept"), end.err)
+			}
+		}
+	}
+}
+
+func TestTabletForwardsTheClaimOfACollectedPurge(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, gateway, tablet := network.addNode("relay", true), network.addNode("gateway", false), network.addNode("tablet", false)
+	relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "key")
+	tablet.copyLog(relay)
+	relay.deleteKey("key")
+	network.runPurgers(testTombstoneRetention + time.Minute)
+	gateway.takeStateOf(relay)
+	gateway.restart()
+	network.connect(tablet, gateway)
+	network.maintainUntil(time.Minute, "the tablet takes the purge", func() bool { return !tablet.hasKey("key") })
 }

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -112,7 +113,7 @@ func (s *scenario) createLegacyFleet() (err error) {
 		n.observed.isCatchingUp = false
 		if err := n.useLegacyStore(func(target *store.Store) (err error) {
 			branches, err = s.addLegacyBlocks(n, target, branches)
-			return errors.Join(err, target.PutSettings(ready))
+			return errors.Join(err, target.JoinDotlessHeads(), target.PutSettings(ready))
 		}); err != nil {
 			return err
 		}
@@ -143,10 +144,20 @@ func (s *scenario) addLegacyBlocks(n *node, target *store.Store, branches []*pac
 	return append(branches, branch), err
 }
 
-// buildLegacyBranch returns a chain of format 1 blocks on the heads of target, as the released version wrote them.
+// buildLegacyBranch returns a chain of format 1 blocks above those of target, as the released version wrote them.
 func (s *scenario) buildLegacyBranch(n *node, target *store.Store, blockCount int) (*pack.Builder, error) {
-	history, err := s.model.findHistory(target, target.View().Heads)
-	builder, parents, written := &pack.Builder{}, store.ListLinks(target.View().Heads), make(map[string][]block.Version)
+	merged, err := s.model.findHistory(target, target.View().Heads)
+	if err != nil {
+		return nil, err
+	}
+	builder, history, written := &pack.Builder{}, &bitset.BitSet{}, make(map[string][]block.Version)
+	var parents []block.Link
+	for _, b := range slices.Backward(s.model.blocks) {
+		if b.Dot.IsLegacy() && merged.Test(b.index) && !history.Test(b.index) {
+			parents = append(parents, b.Link)
+			history.InPlaceUnion(b.history)
+		}
+	}
 	var encoder block.Encoder
 	for ; blockCount > 0 && err == nil; blockCount-- {
 		operations := s.drawOperations(40)

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -76,11 +77,19 @@ func (n *node) recordPurges(added []uint) {
 	}
 }
 
-// checkPurging resumes the purgers of a fleet that has converged. They must purge every key that has only tombstones.
+// checkPurging resumes the purgers of a fleet that has converged. They must purge every key that has only tombstones,
+// unless one is dated after a relay's clock.
 func (s *scenario) checkPurging() {
 	if s.err != nil || !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.tombstoneRetention > 0 }) {
 		return
 	}
+	minClockMillis := int64(math.MaxInt64)
+	for _, n := range s.nodes {
+		if n.isRelay {
+			minClockMillis = min(minClockMillis, s.getTime().Add(n.clockOffset).UnixMilli())
+		}
+	}
+	s.writeBlocks(s.nodes[0], 1, 100) // A round of purges starts only after a new block.
 	s.isPurging = true
 	s.runUntil(convergenceTimeout, func() error {
 		state, err := s.nodes[0].readState()
@@ -88,7 +97,7 @@ func (s *scenario) checkPurging() {
 			return err
 		}
 		for _, key := range slices.Sorted(maps.Keys(state)) {
-			if !slices.ContainsFunc(state[key], func(entry store.Entry) bool { return !entry.Deleted }) {
+			if !slices.ContainsFunc(state[key], func(entry store.Entry) bool { return !entry.Deleted || int64(entry.Version.Time) > minClockMillis }) {
 				return fmt.Errorf("purge: key %q still has the tombstone %v", key, state[key][0].Version)
 			}
 		}
