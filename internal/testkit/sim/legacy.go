@@ -15,10 +15,12 @@ import (
 	"github.com/norvane/dagkv/internal/compatibility"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // A fleet that starts from format 1 has the directories that the released version wrote: a whole history with
-// a staged branch, or a pruned one. Each node also has format 1 blocks that only some of the others had received.
+// a staged branch, or a pruned one. Each node with the whole history also has format 1 blocks that only some of the others had received.
+// Its first process runs the migration.
 
 const legacyFixtures = "testdata/v1"
 
@@ -111,10 +113,21 @@ func (s *scenario) createLegacyFleet() (err error) {
 			return err
 		}
 		n.observed.isCatchingUp = false
+		if s.drawBool(0.3) {
+			n.startCrashCountdown = s.drawInt(1, 150)
+		}
+		if fixture == "relay" && n.index > 0 && s.drawBool(0.2) {
+			continue // No earlier Open has migrated this disk.
+		}
 		if err := n.useLegacyStore(func(target *store.Store) (err error) {
-			branches, err = s.addLegacyBlocks(n, target, branches)
+			if fixture == "relay" { // A store with a hole merges no block of format 1.
+				branches, err = s.addLegacyBlocks(n, target, branches)
+			}
 			return errors.Join(err, target.JoinDotlessHeads(), target.PutSettings(ready))
 		}); err != nil {
+			return err
+		}
+		if err := (layout.Directory{FS: n.disk, Path: dataDirectory}).WriteFormat(layout.MakeMigratingFormatText()); err != nil {
 			return err
 		}
 	}

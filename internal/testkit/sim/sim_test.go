@@ -18,6 +18,7 @@ import (
 var (
 	seedRange   = flag.String("seeds", "", "the seeds that TestSeeds runs, as FIRST or FIRST-LAST")
 	printsTrace = flag.Bool("events", false, "print every event of the simulation")
+	tracedKey   = flag.String("key", "", "with -events, print each change of this key's versions on a node")
 )
 
 // minCoveringSeedCount seeds must together reach every fault and event.
@@ -62,7 +63,9 @@ func runSeed(t *testing.T, seed uint64) Result {
 	if *printsTrace {
 		trace = os.Stdout
 	}
-	result, err := Run(seed, trace)
+	w := newWorld(seed, trace)
+	w.tracedKey = *tracedKey
+	result, err := runScenario(w, seed)
 	if err != nil {
 		t.Errorf("seed %d: %v\n%s\nreplay: go test ./internal/testkit/sim -run TestSeeds -events -seeds %d", seed, err, result.Description, seed)
 	}

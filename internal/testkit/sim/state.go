@@ -24,6 +24,17 @@ func (s *shownState) addVersion(v *modelVersion) {
 	s.latest[v.key.name], s.ever[v] = append(s.latest[v.key.name], v.Version), true
 }
 
+// traceKey logs each change of the versions that n has of world.tracedKey.
+func (n *node) traceKey() {
+	if key := n.world.tracedKey; key != "" {
+		entries, err := n.process.store.FindVersions([]byte(key))
+		if text := fmt.Sprint(listVersions(entries), err); text != n.tracedVersions {
+			n.tracedVersions = text
+			n.world.logf("%s: has the versions %s of key %q", n.name, text, key)
+		}
+	}
+}
+
 func (n *node) checkKey(key []byte) {
 	replicaStore := n.process.store
 	entries, err := replicaStore.FindVersions(key)
@@ -180,7 +191,7 @@ func (s *scenario) compareFinalState() error {
 				continue
 			}
 			if !m.mayReturn(v, doubtful) {
-				return fmt.Errorf("revived version: all nodes have version %v of key %q, which block %v supersedes", v.Version, key, v.superseders[0])
+				return fmt.Errorf("revived version: all nodes have version %s of key %q", v.describe(evidence{s.nodes[0].observed.visible, doubtful}), key)
 			}
 			s.counts[countRevivedVersion]++
 		}
