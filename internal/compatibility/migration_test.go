@@ -79,8 +79,10 @@ func describeMigrated(t *testing.T, s *store.Store) string {
 		for _, entry := range slices.Backward(live) {
 			content, err := scanner.ReadContent(entry)
 			requireNoError(t, err)
+			isConfirmed, isOwn := s.GetJournal().IsConfirmed(entry.Dot, false)
+			isUnreplicated := isOwn && !isConfirmed
 			fmt.Fprintf(&lines, "%q %s %q dotless=%t unreplicated=%t %v\n",
-				key, entry.Version, content.Value, entry.Dot == block.Dot{}, view.Replication.IsUnreplicated(entry.Position), names.ReadNewest(key))
+				key, entry.Version, content.Value, entry.Dot == block.Dot{}, isUnreplicated, names.ReadNewest(key))
 		}
 	}
 }

@@ -29,6 +29,9 @@ type segmentWriter struct {
 
 // Reserve allocates the space that Sync needs for p, and at most maxSpareBytes more. It precedes the commit of p to the log.
 func (j *Journal) Reserve(p *pack.Pack, maxSpareBytes int64) error {
+	if err := j.saveAdoption(); err != nil {
+		return err
+	}
 	size := estimateFrameBytes(p)
 	j.fileMutex.Lock()
 	defer j.fileMutex.Unlock()

@@ -188,14 +188,12 @@ func (j *Journal) RemoveHolders(isRevoked func(name string) bool) error {
 	})
 }
 
-// Adopt durably enters the runs and confirmations of an earlier store format, unless the journal has a run.
+// Adopt enters the runs and confirmations of an earlier store format in a journal without a run. Save or the next Reserve makes them durable.
 // The runs are numbered from the Base of the first one. ListMissing has their blocks until a Restore.
-func (j *Journal) Adopt(runs []Run, confirmations []Confirmation) error {
+func (j *Journal) Adopt(runs []Run, confirmations []Confirmation) {
 	j.confirmationMutex.Lock()
 	defer j.confirmationMutex.Unlock()
-	if len(runs) == 0 || j.GetProgress().LastNumber > 0 {
-		return nil
-	}
+	j.isAdoptionUnsaved.Store(len(runs) > 0)
 	j.mutex.Lock()
 	j.runs = runs
 	for _, confirmed := range confirmations {
@@ -203,14 +201,28 @@ func (j *Journal) Adopt(runs []Run, confirmations []Confirmation) error {
 			j.confirmations[confirmed.getKey()], j.removedEnd = confirmed, max(j.removedEnd, confirmed.Number)
 		}
 	}
-	content := j.encodeConfirmations()
 	j.updateProgress()
 	j.mutex.Unlock()
+}
+
+// Save makes the runs and all confirmations durable.
+func (j *Journal) Save() error {
 	// The confirmations come first, since a start adopts nothing once it finds the runs.
-	if err := j.confirmationFile.save(content); err != nil {
+	if err := j.saveConfirmations(); err != nil {
 		return err
 	}
 	j.fileMutex.Lock()
 	defer j.fileMutex.Unlock()
-	return j.saveRecord()
+	err := j.saveRecord()
+	if err == nil {
+		j.isAdoptionUnsaved.Store(false)
+	}
+	return err
+}
+
+func (j *Journal) saveAdoption() error {
+	if j.isAdoptionUnsaved.Load() {
+		return j.Save()
+	}
+	return nil
 }

@@ -51,6 +51,8 @@ type Journal struct {
 	// recent has the last added blocks, oldest first.
 	recent   []block.Ref
 	progress atomic.Pointer[Progress]
+	// isAdoptionUnsaved says that a start would lack the runs of Adopt.
+	isAdoptionUnsaved atomic.Bool
 }
 
 // Open reads the journal of dataDirectory, whose lock the caller holds. It reads only the segments that the last run has left open.

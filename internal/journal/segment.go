@@ -157,6 +157,9 @@ func (j *Journal) writeSegment(target *segment, packs []*pack.Pack) error {
 
 // Restore durably adds packs from another source, in a segment of their own. Each has consecutive blocks of one of ListRuns.
 func (j *Journal) Restore(packs []*pack.Pack) error {
+	if err := j.saveAdoption(); err != nil {
+		return err
+	}
 	j.fileMutex.Lock()
 	defer j.fileMutex.Unlock()
 	j.lastSegmentID++

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/journal"
-	"github.com/norvane/dagkv/internal/store"
 )
 
 // inflateBlockCount makes the sender count excessCount blocks that it lacks.

@@ -72,7 +72,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	if err := s.prepareLog(); err != nil {
 		return s.reportFailure(err)
 	}
-	isJournaled := record.IsLocal && record.Merged != nil && !record.Merged.GetBlockLink(0).Dot.IsLegacy()
+	isJournaled := record.IsLocal && record.Merged != nil && !record.PrecedesJournal
 	if isJournaled {
 		if err := s.journal.Reserve(record.Merged.Pack, s.GetSpace().ReserveBytes/preallocationsPerReserve); err != nil {
 			return s.reportFailure(err)
@@ -144,6 +144,7 @@ func (s *Store) makeView(generation uint64) *View {
 		IsSweeping:      s.frontier.Staging.IsSweepDue(),
 		IsRestaging:     s.frontier.Staging.IsRestaging(),
 		Replication:     Replication{Outbox: s.frontier.Replication.Outbox},
+		earlierWrites:   s.frontier.Earlier.Ranges,
 		localSpans:      s.frontier.Local.Spans,
 		headsDigest:     new(headsDigest),
 		History:         s.frontier.History,

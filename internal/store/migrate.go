@@ -42,16 +42,13 @@ func (s *Store) migrate(ctx context.Context) error {
 	if !s.migration.isDue.Load() {
 		return nil
 	}
-	start, directory := time.Now(), layout.Directory{FS: s.retryFS, Path: s.options.Directory}
+	start, run := time.Now(), s.newMigration()
 	if s.migration.failure.Load() == nil {
 		s.options.Logger.Info("upgrading the data directory to the format of this release", "blocks", s.View().End)
 	}
-	run := migration.Migration{
-		Store: migratedStore{s}, Index: s.index, State: s.state, Directory: directory, Author: s.options.Author, IsRelay: s.options.IsRelay,
-	}
 	err := run.Run(ctx)
 	if err == nil {
-		err = directory.OverwriteFormat(layout.MakeFormatText())
+		err = run.Directory.OverwriteFormat(layout.MakeFormatText())
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: the upgrade of the data directory is unfinished, so this node does not sync: %w", ErrStorage, err)
@@ -63,6 +60,27 @@ func (s *Store) migrate(ctx context.Context) error {
 	s.options.Logger.Info("the data directory is upgraded", "duration", time.Since(start))
 	return nil
 }
+
+func (s *Store) newMigration() *migration.Migration {
+	return &migration.Migration{
+		Store: migratedStore{s}, Index: s.index, State: s.state, Directory: layout.Directory{FS: s.retryFS, Path: s.options.Directory},
+		Author: s.options.Author, IsRelay: s.options.IsRelay,
+	}
+}
+
+// adoptEarlierWrites enters the local writes of an earlier store format in an empty journal.
+func (s *Store) adoptEarlierWrites(ctx context.Context) error {
+	if !s.migration.isDue.Load() || s.journal.GetProgress().LastNumber > 0 {
+		return nil
+	}
+	runs, confirmations, err := s.newMigration().ListOwnWrites(ctx)
+	if err == nil {
+		s.journal.Adopt(runs, confirmations)
+	}
+	return err
+}
+
+func (s migratedStore) SaveJournal() error { return s.journal.Save() }
 
 // retryMigration leaves the reserve of a full disk to pruning.
 func (s *Store) retryMigration(ctx context.Context) error {

@@ -86,7 +86,9 @@ func (s *Store) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.completeJournal()
+	if err := s.completeJournal(ctx); err != nil {
+		return errors.Join(err, s.closeFiles())
+	}
 	if err := s.migrate(ctx); err != nil {
 		s.options.Logger.Error("cannot upgrade the data directory yet; free disk space", "error", err)
 	}

@@ -1,15 +1,18 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -25,9 +28,10 @@ type ownBlocks struct {
 	// areMerged says that the store has merged every run that is not carried. That lasts, since it merges each new block.
 	areMerged     atomic.Bool
 	unmergedCount atomic.Uint64
-	// refillMutex guards unreadable, the missing blocks that the last refillJournal has not found in the log.
-	refillMutex sync.Mutex
-	unreadable  []journal.Span
+	// refillMutex guards the rest. unreadable are the missing blocks that the last refillJournal has not found in the log.
+	refillMutex      sync.Mutex
+	unreadable       []journal.Span
+	hasRemovedCopies bool
 }
 
 // unmergedRun is a run of which the context counts only mergedCount blocks. The journal has storedCount of the others.
@@ -50,19 +54,24 @@ func (s *Store) closeJournal() {
 }
 
 // completeJournal runs in a start. It enters the local blocks that only the log has, and merges those that only the journal has.
-// No failure stops the start: maintenance repeats the first, and HasUnmergedWrites reports the second.
-func (s *Store) completeJournal() {
+// No failed write stops the start: maintenance repeats the first, and HasUnmergedWrites reports the second.
+func (s *Store) completeJournal(ctx context.Context) error {
 	lastNumber := s.journal.GetProgress().LastNumber
-	err := s.adoptEarlierWrites()
+	err := s.adoptEarlierWrites(ctx)
+	if err != nil {
+		return fmt.Errorf("read the local writes of the earlier format: %w", err)
+	}
 	if last := s.frontier.Local.Last; !last.Dot.IsLegacy() {
 		s.journal.Extend(last)
 	}
 	if s.journal.GetProgress().LastNumber > lastNumber {
-		err = errors.Join(err, s.refillJournal(SpaceExhausted))
+		err = s.refillJournal(SpaceExhausted)
 	}
 	if err = errors.Join(err, s.MergeJournal()); err != nil {
 		s.options.Logger.Warn("cannot complete the log and the journal from each other yet", "error", err)
 	}
+	s.publishReplication()
+	return nil
 }
 
 // listUnmergedRuns also updates Replication.UnmergedCount. It includes the carried runs with includesCarried.
@@ -271,14 +280,19 @@ func (s *Store) refillJournal(limit SpaceLevel) error {
 		if slices.ContainsFunc(s.own.unreadable, isKnown) {
 			continue
 		}
-		if err := s.refillSpan(span, limit); errors.Is(err, ErrDiskFull) {
+		if err := s.refillSpan(span, limit); errors.Is(err, syscall.ENOSPC) {
 			return nil // More space requests maintenance.
 		} else if err != nil {
 			return fmt.Errorf("copy unreplicated writes from the log to the journal: %w", err)
 		}
 	}
+	missing := listMissing()
 	if s.own.unreadable = nil; s.own.areMerged.Load() && s.CountDamaged() == 0 {
-		s.own.unreadable = listMissing()
+		s.own.unreadable = missing
+	}
+	// Earlier store formats have kept their second copies there.
+	if len(missing) == 0 && !s.own.hasRemovedCopies && !s.migration.isDue.Load() {
+		s.own.hasRemovedCopies = s.directory.GetChild(layout.CopyDirectoryName).RemoveAll() == nil
 	}
 	return nil
 }

@@ -122,6 +122,7 @@ func TestStartTakesTheLastWritesFromTheJournal(t *testing.T) {
 	for _, damage := range []string{"missing segment", "zeroed copies"} {
 		t.Run(damage, func(t *testing.T) {
 			f := newSectorFixture(t)
+			requireNoError(t, f.store.Checkpoint())
 			for range 10 {
 				f.store.hasClockJumped.Store(true)
 				f.put(10, 10)
@@ -146,20 +147,22 @@ func TestStartTakesTheLastWritesFromTheJournal(t *testing.T) {
 
 func TestStartTakesTheLastWritesFromTheLog(t *testing.T) {
 	for _, isCheckpointed := range []bool{false, true} {
-		f := newSectorFixture(t)
-		f.put(10, 10)
-		f.receive(100)
-		if f.put(10); isCheckpointed {
-			requireNoError(t, f.store.Checkpoint())
-		}
-		f.disk = cloneDurably(t, f.disk)
-		requireNoError(t, errors.Join(f.disk.RemoveAll("/data/journal"), f.disk.RemoveAll("/data/control")))
-		openTestStore(t, makeTestOptions(f.disk, 1000)).requireJournal(3, Loss{})
-		s := openBesideJournal(t, f.disk, f.history.blocks[0])
-		requireNoError(t, s.MergeJournal())
-		s.deliver(f.history.blocks[3:4], 1)
-		requireNoError(t, s.CarryJournal())
-		s.requireJournal(3, Loss{})
+		t.Run(fmt.Sprint(isCheckpointed), func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.put(10, 10)
+			f.receive(100)
+			if f.put(10); isCheckpointed {
+				requireNoError(t, f.store.Checkpoint())
+			}
+			f.disk = cloneDurably(t, f.disk)
+			requireNoError(t, errors.Join(f.disk.RemoveAll("/data/journal"), f.disk.RemoveAll("/data/control")))
+			openTestStore(t, makeTestOptions(f.disk, 1000)).requireJournal(3, Loss{})
+			s := openBesideJournal(t, f.disk, f.history.blocks[0])
+			requireNoError(t, s.MergeJournal())
+			s.deliver(f.history.blocks[3:4], 1)
+			requireNoError(t, s.CarryJournal())
+			s.requireJournal(3, Loss{})
+		})
 	}
 }
 
@@ -287,16 +290,18 @@ func TestWriteThatOnlyTheLogHasSavedHasAnUnknownOutcome(t *testing.T) {
 
 func TestDamagedPackOfLocalWritesIsRepairedFromTheJournal(t *testing.T) {
 	for _, inHeader := range []bool{false, true} {
-		f := newSectorFixture(t)
-		requireNoError(t, f.store.Checkpoint())
-		f.put(100, 100)
-		requireNoError(t, f.store.Checkpoint())
-		repair, err := f.store.StartRepair(f.store.damagePack(1, inHeader).Positions)
-		if err != nil || len(repair.Needed) > 0 {
-			t.Fatalf("StartRepair = %+v, %v, expected no needed block", repair, err)
-		}
-		requireNoError(t, f.store.FinishRepair(repair))
-		f.store.requireVerified()
+		t.Run(fmt.Sprint(inHeader), func(t *testing.T) {
+			f := newSectorFixture(t)
+			requireNoError(t, f.store.Checkpoint())
+			f.put(100, 100)
+			requireNoError(t, f.store.Checkpoint())
+			repair, err := f.store.StartRepair(f.store.damagePack(1, inHeader).Positions)
+			if err != nil || len(repair.Needed) > 0 {
+				t.Fatalf("StartRepair = %+v, %v, expected no needed block", repair, err)
+			}
+			requireNoError(t, f.store.FinishRepair(repair))
+			f.store.requireVerified()
+		})
 	}
 }
 

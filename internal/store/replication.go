@@ -35,6 +35,18 @@ func (r *Replication) CountPositions() (count uint64) {
 
 // makeReplication does no I/O.
 func (s *Store) makeReplication(view *View) Replication {
+	r := s.locateUnreplicated(view)
+	if len(view.earlierWrites) > 0 {
+		// The migration may need a prune, and has yet to carry the writes without a dot.
+		r.Unreplicated, r.ReplicatedEnd = slices.Concat(view.earlierWrites, r.Unreplicated), view.earlierWrites[0].First
+		if r.LastNumber == 0 {
+			r.UnreplicatedCount = r.CountPositions()
+		}
+	}
+	return r
+}
+
+func (s *Store) locateUnreplicated(view *View) Replication {
 	r := Replication{Progress: *s.journal.GetProgress(), ReplicatedEnd: view.End, Outbox: view.Replication.Outbox}
 	if r.UnmergedCount = min(s.own.unmergedCount.Load(), r.UnreplicatedCount); r.UnreplicatedCount == 0 {
 		return r

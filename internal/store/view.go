@@ -50,6 +50,8 @@ type View struct {
 	logOffset  int64
 	superseded chan struct{}
 	localSpans []frontier.LocalSpan
+	// earlierWrites are the unreplicated ones of an earlier store format, until the migration has moved them to the journal.
+	earlierWrites []Range
 	// headsDigest is shared with the views that differ only in Replication.
 	*headsDigest
 }

@@ -105,6 +105,7 @@ func connectRestoredTablet(network *testNetwork) *testEnd {
 	tablet.writeAsClone("key", 2)
 	relay.copyLog(original)
 	tablet.restart()
+	network.connect(original, relay)
 	return network.connect(tablet, relay).peer
 }
 

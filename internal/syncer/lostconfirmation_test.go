@@ -181,7 +181,7 @@ func TestWithdrawalOfManyWritersIsDurableAndEnds(t *testing.T) {
 				restart()
 				network.maintainFor(5 * time.Second)
 				requireNoError(t, tablet.store.Checkpoint())
-				tablet.requireUnreplicated(80)
+				tablet.requireUnreplicated(81) // The tablet has also written the genesis block.
 				if !isPruned {
 					tablet.requirePrunable(false)
 				}
@@ -325,8 +325,8 @@ func TestWithdrawalIsAnnouncedBeforeTheUpload(t *testing.T) {
 		if receiver != relayEnd || m.control != nil {
 			return
 		}
-		if network.onMessage = nil; receiver.offer.latest.UnreplicatedBlocks != 20 {
-			t.Errorf("the tablet has announced %d unreplicated blocks before its first fragment, expected 20", receiver.offer.latest.UnreplicatedBlocks)
+		if network.onMessage = nil; receiver.offer.latest.UnreplicatedBlocks != 21 {
+			t.Errorf("the tablet has announced %d unreplicated blocks before its first fragment, expected 20 and the genesis block", receiver.offer.latest.UnreplicatedBlocks)
 		}
 	}
 	network.runUntil(3*time.Second, "the upload has started", func() bool { return network.onMessage == nil })
@@ -404,9 +404,9 @@ func TestRestartBeforeMaintenanceKeepsAWithdrawal(t *testing.T) {
 	network.connect(tablet, relay)
 	network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return tablet.countUnreplicated() > 0 })
 	tablet.restart()
-	tablet.requireUnreplicated(20)
+	tablet.requireUnreplicated(21) // The count of the genesis block takes another round trip.
 	network.maintainFor(time.Second)
-	tablet.requireUnreplicated(20)
+	tablet.requireUnreplicated(21)
 	tablet.waitForConfirmation(relay)
 	tablet.restart()
 	tablet.requireUnreplicated(0)
@@ -453,7 +453,7 @@ func TestFirstCountOfAWipedPeerWithdrawsTheWritesOfAllRuns(t *testing.T) {
 		network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return tablet.countUnreplicated() > 0 })
 		tablet.restart()
 		network.maintainFor(time.Second)
-		tablet.requireUnreplicated(60)
+		tablet.requireUnreplicated(61) // The count of the genesis block takes another round trip.
 		tablet.withholdFrom(relay.store.View().End)
 		network.connect(tablet, relay)
 		network.maintainFor(3 * time.Second)

@@ -63,21 +63,21 @@ func TestAnswerMustMatchItsQuery(t *testing.T) {
 	t.Parallel()
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
 	var answeredIDs []uint64
-	sendWaitingQuery := func() uint64 {
+	sendQuery := func() uint64 {
 		return end.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: []block.Ref{makeUnknownRef(1)}}, func(_ time.Time, answer *wire.Answer) error {
 			answeredIDs = append(answeredIDs, answer.RequestID)
 			return nil
 		}).RequestID
 	}
-	replaced, current := sendWaitingQuery(), sendWaitingQuery()
-	end.receive(&wire.Answer{RequestID: replaced, Bits: []bool{true}}, &wire.Answer{RequestID: current, Bits: []bool{true}})
-	if end.err != nil || !slices.Equal(answeredIDs, []uint64{current}) {
-		t.Fatalf("the answered queries are %v and the error is %v, expected only %d", answeredIDs, end.err, current)
+	first, second := sendQuery(), sendQuery()
+	end.receive(&wire.Answer{RequestID: first, Bits: []bool{true}}, &wire.Answer{RequestID: second, Bits: []bool{true}})
+	if end.err != nil || !slices.Equal(answeredIDs, []uint64{first, second}) {
+		t.Fatalf("the answered queries are %v and the error is %v, expected %d and %d", answeredIDs, end.err, first, second)
 	}
 	if openCount := len(end.queries.open); openCount != 0 {
 		t.Errorf("the session keeps %d queries after their answers, expected 0", openCount)
 	}
-	if end.receive(&wire.Answer{RequestID: sendWaitingQuery(), Bits: []bool{true, true}}); end.err == nil {
+	if end.receive(&wire.Answer{RequestID: sendQuery(), Bits: []bool{true, true}}); end.err == nil {
 		t.Error("an answer for another number of blocks was accepted")
 	}
 }

@@ -87,7 +87,7 @@ func TestTabletNamesOtherRelayBeforeItConfirmsWrite(t *testing.T) {
 	otherEnd.close(errors.New("cut"))
 	network.connect(tablet, relay)
 	_, isRelayed := relay.awaitNewWrite()
-	network.runUntil(5*time.Second, "the tablet confirms the write", func() bool { return relay.store.GetLatestView().Replication.PeerEnd == 2 })
+	network.runUntil(5*time.Second, "the tablet confirms the write", func() bool { return relay.countUnreplicated() == 0 })
 	if !relay.HasOtherRelay() {
 		t.Fatal("the tablet's confirmation has arrived before the name of the other relay")
 	}

@@ -1,4 +1,4 @@
-// Package frontier derives a replica's sync position from the records of its log: heads, staged tips, missing blocks and confirmations.
+// Package frontier derives a replica's sync position from the records of its log: heads, staged tips, missing blocks and the positions of local writes.
 package frontier
 
 import (
@@ -32,6 +32,7 @@ type Frontier struct {
 	Heads       []Head
 	Replication Replication
 	Local       Local
+	Earlier     EarlierWrites
 	History
 	Fills Fills
 	// HasDotless says that the dataset has blocks with the zero dot, and that no verification with a relay has followed the first hole.
@@ -51,17 +52,16 @@ func New() *Frontier { return &Frontier{Staging: staging.NewArea()} }
 
 // Apply advances f by one record, and returns the mutations that the index needs besides those of the record.
 func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) {
-	// The unconfirmed blocks of the record must be in the outbox before a confirmed one above them advances Replication.PeerEnd.
-	for _, change := range record.Mutations {
-		if change.Key == keyspace.LocalRanges {
-			f.Replication.readLocalRanges(codec.NewReader(change.Value))
-		}
-	}
 	if record.Merged != nil {
 		if f.End == 0 && record.Merged.GetBlockLink(0).Dot.IsLegacy() {
 			f.HasDotless, derived = true, append(derived, MakeDotlessMutation(true))
 		}
-		f.applyMerge(record.Merged, record.IsLocal)
+		f.applyMerge(record.Merged)
+		if record.PrecedesJournal {
+			f.Earlier.addRange(record.Merged.Range())
+		} else if record.IsLocal {
+			f.Local.applyMerge(record.Merged)
+		}
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
 			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: EncodePrefixHeads(f.End, f.Heads)})
 		}
@@ -73,7 +73,6 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 	for _, change := range record.Mutations {
 		f.ApplyMutation(change)
 	}
-	derived, f.Replication.evicted = append(derived, f.Replication.evicted...), nil
 	return derived
 }
 
@@ -112,7 +111,7 @@ func DecodePrefixHeads(value []byte) (end uint64, heads []uint64, err error) {
 	return end, heads, reader.Finish()
 }
 
-func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
+func (f *Frontier) applyMerge(merged *mergelog.Pack) {
 	if f.End == 0 {
 		f.Genesis = merged.Hashes()[0]
 	}
@@ -129,10 +128,6 @@ func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
 		}
 	}
 	f.Heads, f.End = heads, merged.Range().End
-	f.Replication.applyMerge(merged, isLocal)
-	if isLocal && !merged.GetBlockLink(0).Dot.IsLegacy() {
-		f.Local.applyMerge(merged)
-	}
 }
 
 // ApplyMutation mirrors the index keys that the frontier holds in memory.
@@ -149,16 +144,8 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.Purges = readPurges(reader)
 	case keyspace.Corrections:
 		f.CorrectionCount = reader.Uint()
-	case keyspace.Replication:
-		f.Replication.advance(reader.Uint(), reader.Uint())
-	case keyspace.Outbox:
-		f.Replication.join(ReadOutbox(reader)...)
-	case keyspace.Holders:
-		f.Replication.Outbox.readHolders(reader)
-	case keyspace.EarlierWrites:
-		f.Replication.EarlierCount, f.Replication.hasEarlierWithdrawal = reader.Uint(), m.Value != nil
-	case keyspace.WithdrawnRanges:
-		f.Replication.readWithdrawnRanges(reader)
+	case keyspace.ConfirmedEnds, keyspace.Outbox, keyspace.Holders, keyspace.LocalRanges:
+		f.Earlier.applyMutation(m)
 	default:
 		if strings.HasPrefix(m.Key, keyspace.Fill) {
 			f.Fills = f.Fills.apply(m)
@@ -170,12 +157,12 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 // AppendCheckpoint appends the fields that no mutation carries.
 func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
 	buffer = codec.AppendUints(append(buffer, f.Genesis[:]...), f.End)
-	buffer = codec.AppendUints(appendHeadHashes(buffer, f.Heads), uint64(len(f.Replication.Unreplicated)))
-	for _, positions := range f.Replication.Unreplicated {
+	buffer = codec.AppendUints(appendHeadHashes(buffer, f.Heads), uint64(len(f.Earlier.Ranges)))
+	for _, positions := range f.Earlier.Ranges {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
 	buffer = append(appendHeadDots(buffer, f.Heads), 0, 0) // Formats 2 and 3 have a count and a list of blocks here.
-	return f.Local.append(f.Replication.Outbox.appendEntries(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd)))
+	return f.Local.append(appendOutboxRows(codec.AppendUints(buffer, f.Earlier.PeerEnd, f.Earlier.RelayEnd), f.Earlier.Outbox))
 }
 
 // Load returns the frontier of a result of AppendCheckpoint, which is nil for an empty store, and of the keys in indexDB.
@@ -187,23 +174,20 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 		err = reader.Finish()
 	}
 	for _, prefix := range []string{
-		keyspace.CountOffset, keyspace.History, keyspace.Dotless, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
-		keyspace.Corrections, keyspace.Holders, keyspace.EarlierWrites, string(keyspace.Missing), string(keyspace.StagedTip),
+		keyspace.CountOffset, keyspace.History, keyspace.Dotless, keyspace.Fill, keyspace.Purges, keyspace.ConfirmedEnds, keyspace.Staging,
+		keyspace.Corrections, keyspace.Holders, string(keyspace.Missing), string(keyspace.StagedTip),
 	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
 			continue
 		}
 		// A checkpoint with an outbox includes the confirmations of store format 2, or their withdrawal.
-		if prefix == keyspace.Replication && len(f.Replication.Outbox) > 0 {
+		if prefix == keyspace.ConfirmedEnds && len(f.Earlier.Outbox) > 0 {
 			continue
 		}
 		err = errors.Join(err, indexDB.Visit([]byte(prefix), func(key, value []byte) error {
 			f.ApplyMutation(mergelog.Mutation{Key: string(key), Value: append([]byte{}, value...)}) // An empty value must not be nil.
 			return nil
 		}))
-	}
-	if len(f.Replication.Outbox) == 0 {
-		f.Replication.migrate()
 	}
 	return f, err
 }
@@ -212,7 +196,7 @@ func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	reader.Fill(f.Genesis[:])
 	f.End, f.Heads = reader.Uint(), readHeadHashes(reader)
 	for range reader.Count(reader.Len()) {
-		f.Replication.Unreplicated = append(f.Replication.Unreplicated, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
+		f.Earlier.Ranges = append(f.Earlier.Ranges, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
 	}
 	if reader.Len() == 0 { // Version 1 ends here.
 		return
@@ -220,7 +204,7 @@ func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	readHeadDots(reader, f.Heads)
 	_, _ = reader.Uint(), readRefs(reader)
 	if reader.Len() > 0 { // Version 2 ends here.
-		f.Replication.PeerEnd, f.Replication.RelayEnd, f.Replication.Outbox = reader.Uint(), reader.Uint(), readEntries(reader)
+		f.Earlier.PeerEnd, f.Earlier.RelayEnd, f.Earlier.Outbox = reader.Uint(), reader.Uint(), ReadOutboxRows(reader)
 	}
 	if reader.Len() > 0 { // Version 3 ends here.
 		f.Local = readLocal(reader)

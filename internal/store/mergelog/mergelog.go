@@ -96,9 +96,9 @@ type Record struct {
 	Merged *Pack
 	// IsLocal says that this device wrote the blocks of Merged.
 	IsLocal bool
-	// HasSalvagedWrites says that Merged is not local, and has earlier writes of this device that no peer has confirmed.
-	HasSalvagedWrites bool
-	Mutations         []Mutation
+	// PrecedesJournal says that IsLocal holds, and that the record is of a store format without a journal.
+	PrecedesJournal bool
+	Mutations       []Mutation
 	// DamagedPack has the hashes and dots of a repacked record whose payload is damaged. Only a RecordScanner sets it.
 	DamagedPack *Pack
 }

@@ -11,16 +11,18 @@ import (
 // The origin byte of a record with a pack.
 const (
 	originRemote = iota
-	originLocal
+	// The store formats without a journal wrote these two.
+	originEarlierLocal
 	originSalvaged
+	originLocal
 )
 
 func (r *Record) getOrigin() uint64 {
-	switch {
-	case r.IsLocal:
+	if r.PrecedesJournal {
+		return originEarlierLocal
+	}
+	if r.IsLocal {
 		return originLocal
-	case r.HasSalvagedWrites:
-		return originSalvaged
 	}
 	return originRemote
 }
@@ -53,10 +55,10 @@ func decodeRecord(encoded frame) (*Record, error) {
 	reader, record := codec.NewReader(encoded[framePrefixBytes:headerEnd]), &Record{}
 	if reader.Bool() {
 		origin := reader.Uint()
-		if origin > originSalvaged {
-			reader.Failf("record origin is %d, expected at most %d", origin, originSalvaged)
+		if origin > originLocal {
+			reader.Failf("record origin is %d, expected at most %d", origin, originLocal)
 		}
-		record.IsLocal, record.HasSalvagedWrites = origin == originLocal, origin == originSalvaged
+		record.IsLocal, record.PrecedesJournal = origin == originLocal || origin == originEarlierLocal, origin == originEarlierLocal
 		record.Merged = &Pack{First: reader.Uint()}
 		record.Merged.Pack = pack.ReadHeader(reader)
 		record.Merged.Payload, record.Merged.ExternalPositions = payload, make([]uint64, record.Merged.ExternalCount)

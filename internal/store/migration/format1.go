@@ -72,16 +72,16 @@ func (m *Migration) findMovedVersions(corrected map[string]state.Entry, source *
 // A peer with a hole drops such a block, since it cannot tell whether the hole has it.
 func (m *Migration) carryUnconfirmedWrites(ctx context.Context) error {
 	f := m.Store.GetFrontier()
-	replication := &f.Replication
-	positions := mergelog.Range{First: replication.RelayEnd, End: replication.FindLocalEnd(f.End)}
+	earlier := &f.Earlier
+	positions := mergelog.Range{First: earlier.RelayEnd, End: earlier.GetEnd()}
 	if m.IsRelay {
-		positions.First = replication.PeerEnd
+		positions.First = earlier.PeerEnd
 	}
 	positions.First = max(positions.First, m.cursor)
 	return m.visitPacks(ctx, positions, mergelog.DecodeKeys, func(source *mergelog.Pack, visited mergelog.Range) error {
 		carriers, err := source.ListCarriers(func(index int) bool {
 			content, position := &source.Blocks[index], source.First+uint64(index)
-			return content.Dot == block.Dot{} && visited.Contains(position) && (string(content.Author) == m.Author || replication.IsUnreplicated(position))
+			return content.Dot == block.Dot{} && visited.Contains(position) && (string(content.Author) == m.Author || earlier.Contains(position))
 		})
 		if len(carriers) == 0 || err != nil {
 			return err

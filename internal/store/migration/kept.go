@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/staging"
@@ -54,15 +55,26 @@ func (m *Migration) carryPack(p *pack.Pack) error {
 
 // removeObsoleteRecords removes the index keys and the files that only the earlier formats read.
 func (m *Migration) removeObsoleteRecords(context.Context) error {
-	err := m.Store.WriteIndex(func(run *index.Run) error {
-		for _, prefix := range []string{forksKey, keyspace.Setting + "reissue/", keyspace.Setting + "replaced/", keyspace.Setting + "upgrade-finished", unmergedBlockPrefix} {
+	err := m.Store.SaveJournal()
+	if err == nil {
+		err = m.Store.Commit(frontier.MakeClearingMutation())
+	}
+	if err != nil {
+		return err
+	}
+	err = m.Store.WriteIndex(func(run *index.Run) error {
+		for _, prefix := range []string{
+			forksKey, keyspace.Setting + "reissue/", keyspace.Setting + "replaced/", keyspace.Setting + "upgrade-finished", unmergedBlockPrefix,
+			keyspace.Outbox, keyspace.Holders, keyspace.LocalRanges, keyspace.EvictedRow, withdrawnCountKey, withdrawnRangesKey,
+		} {
 			end := []byte(prefix)
 			end[len(end)-1]++
 			run.DeleteRange([]byte(prefix), end)
 		}
 		return nil
 	})
-	for _, name := range []string{keptCopyDirectoryName, "REISSUES", "LASTWRITE1", "RESTORED"} {
+	names := []string{keptCopyDirectoryName, "REISSUES", "LASTWRITE1", "RESTORED", "OUTBOX", "LASTWRITE", "EVICTED", "REFUTED", "REFUTED.allocated"}
+	for _, name := range names {
 		if err == nil {
 			err = m.Directory.GetChild(name).RemoveAll()
 		}

@@ -33,6 +33,8 @@ type Store interface {
 	CommitCarriers(carriers []*block.Block, isForced bool) error
 	// Stage stages the blocks of p in a store without a merged block.
 	Stage(p *pack.Pack) error
+	// SaveJournal makes the result of ListOwnWrites durable in the journal.
+	SaveJournal() error
 	JoinDotlessHeads() error
 	// RestageForHole applies a hole's cover of the zero dot to the staged blocks.
 	RestageForHole() error
