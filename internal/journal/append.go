@@ -13,8 +13,10 @@ import (
 
 const (
 	// The halves of a run's segments double from minHalfBytes, up to smallHalfBytes, or to room for framesPerSegment frames within maxHalfBytes.
-	minHalfBytes, smallHalfBytes, maxHalfBytes = 8 << 10, 256 << 10, 2 << 20
+	minHalfBytes, smallHalfBytes, maxHalfBytes = 8 << 10, 256 << 10, 4 << 20
 	framesPerSegment                           = 16
+	// maxSmallFrameBytes is the size up to which writing a frame's space twice costs less than a change of the file's metadata.
+	maxSmallFrameBytes = 64 << 10
 	// maxRecentBlocks limits Journal.recent.
 	maxRecentBlocks = 4096
 )
@@ -25,6 +27,8 @@ type segmentWriter struct {
 	file vfs.File
 	// offset follows the last frame of the first half.
 	halfBytes, offset int
+	// allocatedBytes of each half have been written, and so have their space.
+	allocatedBytes int
 }
 
 // Reserve allocates the space that Sync needs for p, and at most maxSpareBytes more. It precedes the commit of p to the log.
@@ -37,16 +41,34 @@ func (j *Journal) Reserve(p *pack.Pack, maxSpareBytes int64) error {
 	defer j.fileMutex.Unlock()
 	if len(j.writers) == 0 || j.reservedBytes+size > j.writers[len(j.writers)-1].halfBytes {
 		halfBytes := min(max(2*j.lastHalfBytes, minHalfBytes), max(framesPerSegment*size, smallHalfBytes), maxHalfBytes, size+int(min(maxSpareBytes/2, maxHalfBytes)))
-		if err := j.createSegment(max(halfBytes, size)); err != nil && (halfBytes <= size || j.createSegment(size) != nil) {
+		if err := j.createSegment(max(halfBytes, size), size); err != nil && (halfBytes <= size || j.createSegment(size, size) != nil) {
 			return err
 		}
+	}
+	if err := j.writers[len(j.writers)-1].allocate(j.reservedBytes + size); err != nil {
+		if fileutil.IsUnreadable(err) {
+			j.closeWriters() // A new segment avoids a bad sector.
+		}
+		return fmt.Errorf("allocate journal space: %w", err)
 	}
 	j.reservedBytes += size
 	return nil
 }
 
-// createSegment adds a writer. Its zeros take the space, and spare each fsync the allocation of disk blocks.
-func (j *Journal) createSegment(halfBytes int) (err error) {
+// allocate writes zeros up to end in both halves. A frame overwrites them before its fsync, so they never reach the disk.
+func (w *segmentWriter) allocate(end int) error {
+	end = min(alignToPage(end), w.halfBytes)
+	for half := 0; half < 2 && end > w.allocatedBytes; half++ {
+		if _, err := w.file.WriteAt(make([]byte, end-w.allocatedBytes), int64(half*w.halfBytes+w.allocatedBytes)); err != nil {
+			return err
+		}
+	}
+	w.allocatedBytes = max(w.allocatedBytes, end)
+	return nil
+}
+
+// createSegment adds a writer. It allocates a segment for small frames at once, which spares each fsync a change of the metadata.
+func (j *Journal) createSegment(halfBytes, frameBytes int) (err error) {
 	j.lastSegmentID++
 	writer := &segmentWriter{segment: &segment{id: j.lastSegmentID, isOpen: true}, halfBytes: alignToPage(halfBytes)}
 	path := j.getPath(writer.getName())
@@ -57,7 +79,12 @@ func (j *Journal) createSegment(halfBytes int) (err error) {
 		writer.file, err = j.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		if _, err = writer.file.WriteAt(make([]byte, 2*writer.halfBytes), 0); err == nil {
+		if frameBytes <= maxSmallFrameBytes {
+			err = writer.allocate(writer.halfBytes)
+		} else {
+			_, err = writer.file.WriteAt([]byte{0}, int64(2*writer.halfBytes-1))
+		}
+		if err == nil {
 			err = fileutil.SyncDirectory(j.fileSystem, j.directory)
 		}
 		if err != nil {
@@ -116,7 +143,7 @@ func (j *Journal) writePending() error {
 			for _, p := range pending {
 				size += estimateFrameBytes(p)
 			}
-			if err := j.createSegment(max(estimateFrameBytes(pending[0]), min(size, maxHalfBytes))); err != nil {
+			if err := j.createSegment(max(estimateFrameBytes(pending[0]), min(size, maxHalfBytes)), size); err != nil {
 				return err
 			}
 			j.reservedBytes = size
@@ -151,6 +178,7 @@ func (w *segmentWriter) writeFrames(packs []*pack.Pack) (count int, err error) {
 		if w.offset+len(frame) > w.halfBytes {
 			break
 		}
+		w.allocatedBytes = max(w.allocatedBytes, w.offset+len(frame))
 		// A vfs.File may modify the slice that it is given.
 		for half, instance := range [][]byte{slices.Clone(frame), frame} {
 			placeFrame(instance, digest, w.id, half*w.halfBytes, w.offset)

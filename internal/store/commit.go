@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
@@ -57,7 +58,9 @@ func makeUnknownOutcome(cause error) error {
 func (s *Store) reportFailure(cause error) error {
 	s.MeasureSpace() // Another program may have filled the disk.
 	err := cause
-	if !errors.Is(err, ErrStorage) {
+	if errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, ErrDiskFull) {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, cause)
+	} else if !errors.Is(cause, ErrStorage) {
 		err = fmt.Errorf("%w: %w", ErrStorage, cause)
 	}
 	if s.writeError.Swap(&err) == nil {

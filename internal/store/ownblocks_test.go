@@ -233,7 +233,7 @@ func TestFailedWriteIsAbsentUnlessItsOutcomeIsUnknown(t *testing.T) {
 			}
 			if isUnknown {
 				unknownCount++
-			} else if errors.Is(err, syscall.ENOSPC) {
+			} else if errors.Is(err, ErrDiskFull) {
 				fullCount++
 			}
 			images := []vfs.FS{cloneDurably(t, memory), memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}

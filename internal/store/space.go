@@ -30,8 +30,8 @@ const (
 	measurementsPerReserve = 64
 	// preallocationsPerReserve limits the zeros that the log writes ahead of its records, which no admission counts.
 	preallocationsPerReserve = 16
-	// localCopyCount is how often a local write is stored: twice in the log and twice in the journal.
-	localCopyCount = 4
+	// localCopyCount is how often a local write is stored: in the log, and twice in the journal. The reserve covers the log's copy of a small record.
+	localCopyCount = 3
 	// deletionCopyDelay spaces the estimates of what the uncopied deletions free.
 	deletionCopyDelay = 10 * time.Second
 	// minCompactionInterval spaces the compactions of a full disk that no estimate of dead bytes justifies.

@@ -384,7 +384,7 @@ func TestRestartKeepsAnUnsavedWithdrawal(t *testing.T) {
 		tablet.close()
 		isFull.Store(false)
 		tablet.open()
-		tablet.requireUnreplicated(20)
+		tablet.requireUnreplicated(21) // No confirmation is left, not even that of the genesis block.
 	}
 	network.maintainFor(time.Second)
 	tablet.waitForConfirmation(relay)

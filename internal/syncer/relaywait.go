@@ -49,7 +49,10 @@ func (r *Replica) queryDistantRelay() {
 		}
 	}
 	// A count checks more than a query can, such as a clone's block with the same dot, so it comes first.
-	refs = r.listRelayWaits(func(ref block.Ref) bool { return !r.store.GetJournal().IsOwn(ref.Dot) })
+	refs = r.listRelayWaits(func(ref block.Ref) bool {
+		isConfirmed, isOwn := r.store.GetJournal().IsConfirmed(ref.Dot, !isSoleRelay)
+		return isConfirmed || !isOwn
+	})
 	if len(refs) > 0 && len(direct) > 0 {
 		r.relayQueries.directCount++
 		direct[r.relayQueries.directCount%len(direct)].sendRelayQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs})

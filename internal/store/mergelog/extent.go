@@ -18,8 +18,8 @@ import (
 //
 // A segment of format 1 has no extent, no copy and no seal.
 const (
-	// maxCopiedRemoteBytes is the size up to which a copy is cheaper than a second fsync.
-	maxCopiedRemoteBytes = 16 << 10
+	// maxCopiedRecordBytes is the size up to which a copy is cheaper than a second fsync.
+	maxCopiedRecordBytes = 16 << 10
 	// An extent has the size of all earlier copies in its segment, up to this or a small disk's lower limit, or else that of its one copy.
 	maxPreallocationBytes = 256 << 10
 	// sealOffset lies between the first extent frame and its extent. The seal is overwritten in place, within one sector.
@@ -29,7 +29,7 @@ const (
 )
 
 func needsCopy(record *Record, size int) bool {
-	return record.getOrigin() != originRemote || size <= maxCopiedRemoteBytes
+	return record.PrecedesJournal || size <= maxCopiedRecordBytes
 }
 
 func alignToSector(offset int64) int64 { return (offset + sectorBytes - 1) &^ (sectorBytes - 1) }

@@ -64,8 +64,8 @@ func (m *Migration) removeObsoleteRecords(context.Context) error {
 	}
 	err = m.Store.WriteIndex(func(run *index.Run) error {
 		for _, prefix := range []string{
-			forksKey, keyspace.Setting + "reissue/", keyspace.Setting + "replaced/", keyspace.Setting + "upgrade-finished", unmergedBlockPrefix,
-			keyspace.Outbox, keyspace.Holders, keyspace.LocalRanges, keyspace.EvictedRow, withdrawnCountKey, withdrawnRangesKey,
+			withdrawnCountKey, forksKey, withdrawnRangesKey, keyspace.Outbox, keyspace.Holders, keyspace.LocalRanges, keyspace.EvictedRow,
+			keyspace.Setting + "reissue/", keyspace.Setting + "replaced/", keyspace.Setting + "upgrade-finished", unmergedBlockPrefix,
 		} {
 			end := []byte(prefix)
 			end[len(end)-1]++
