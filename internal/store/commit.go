@@ -75,7 +75,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	if err := s.prepareLog(); err != nil {
 		return s.reportFailure(err)
 	}
-	isJournaled := record.IsLocal && record.Merged != nil && !record.PrecedesJournal
+	isJournaled := record.IsLocal && record.Merged != nil
 	if isJournaled {
 		if err := s.journal.Reserve(record.Merged.Pack, s.GetSpace().ReserveBytes/preallocationsPerReserve); err != nil {
 			return s.reportFailure(err)
@@ -146,7 +146,6 @@ func (s *Store) makeView(generation uint64) *View {
 		MissingCount:    s.frontier.Staging.CountMissing(),
 		IsSweeping:      s.frontier.Staging.IsSweepDue(),
 		IsRestaging:     s.frontier.Staging.IsRestaging(),
-		Replication:     Replication{Outbox: s.frontier.Replication.Outbox},
 		earlierWrites:   s.frontier.Earlier.Ranges,
 		localSpans:      s.frontier.Local.Spans,
 		headsDigest:     new(headsDigest),

@@ -74,8 +74,23 @@ func (s *Store) adoptEarlierWrites(ctx context.Context) error {
 		return nil
 	}
 	runs, confirmations, err := s.newMigration().ListOwnWrites(ctx)
-	if err == nil {
-		s.journal.Adopt(runs, confirmations)
+	if err != nil {
+		return fmt.Errorf("read the local writes of the earlier format: %w", err)
+	}
+	s.journal.Adopt(runs, confirmations)
+	return nil
+}
+
+// adoptByAuthor enters this device's blocks of p, a pack of a retired store, in the journal if that store had no outbox that names them.
+func (s *Store) adoptByAuthor(p *pack.Pack) error {
+	if !s.migration.isDue.Load() || s.newMigration().HasOutboxFile() {
+		return nil
+	}
+	err := p.DecodeKeys()
+	for i := 0; i < p.Len() && err == nil; i++ {
+		if content := &p.Blocks[i]; !content.Dot.IsLegacy() && !content.IsCarrier() && s.isOwn(content) {
+			s.journal.Extend(p.GetBlockLink(i).Ref())
+		}
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,38 +39,33 @@ type unmergedRun struct {
 	mergedCount, storedCount uint64
 }
 
-func (s *Store) openJournal() (err error) {
-	if s.journal = s.options.Journal; s.journal == nil {
-		s.journal, err = journal.Open(s.retryFS, s.options.Directory)
+func (d *dataDirectory) openJournal() (err error) {
+	if d.journal = d.options.Journal; d.journal == nil {
+		d.journal, err = journal.Open(d.retryFS, d.options.Directory)
 	}
 	return err
 }
 
-func (s *Store) closeJournal() {
-	if s.journal != nil && s.options.Journal == nil {
-		_ = s.journal.Close() // Each acknowledged write is durable, and the next start reads the open segments.
+func (d *dataDirectory) closeJournal() {
+	if d.journal != nil && d.options.Journal == nil {
+		_ = d.journal.Close() // Each acknowledged write is durable, and the next start reads the open segments.
 	}
 }
 
 // completeJournal runs in a start. It enters the local blocks that only the log has, and merges those that only the journal has.
 // No failed write stops the start: maintenance repeats the first, and HasUnmergedWrites reports the second.
-func (s *Store) completeJournal(ctx context.Context) error {
-	lastNumber := s.journal.GetProgress().LastNumber
-	err := s.adoptEarlierWrites(ctx)
-	if err != nil {
-		return fmt.Errorf("read the local writes of the earlier format: %w", err)
-	}
+func (s *Store) completeJournal() {
 	if last := s.frontier.Local.Last; !last.Dot.IsLegacy() {
 		s.journal.Extend(last)
 	}
-	if s.journal.GetProgress().LastNumber > lastNumber {
-		err = s.refillJournal(SpaceExhausted)
+	err := s.MergeJournal()
+	// Maintenance copies the blocks of a lost confirmation, which may be the whole log.
+	if progress := s.journal.GetProgress(); progress.PeerNumber >= progress.RemovedNumber {
+		err = errors.Join(err, s.refillJournal(SpaceExhausted))
 	}
-	if err = errors.Join(err, s.MergeJournal()); err != nil {
+	if s.publishReplication(); err != nil {
 		s.options.Logger.Warn("cannot complete the log and the journal from each other yet", "error", err)
 	}
-	s.publishReplication()
-	return nil
 }
 
 // listUnmergedRuns also updates Replication.UnmergedCount. It includes the carried runs with includesCarried.
@@ -231,6 +225,9 @@ func (s *Store) markCarried(generation uint64, writers ...block.Writer) error {
 
 // RestoreOwnBlocks durably adds the blocks of p that the journal lacks and that no peer has confirmed.
 func (s *Store) RestoreOwnBlocks(p *pack.Pack) error {
+	if err := s.adoptByAuthor(p); err != nil {
+		return err
+	}
 	var packs []*pack.Pack
 	for _, span := range s.journal.ListMissing(s.journal.GetProgress().PeerNumber) {
 		selected, err := selectSpan(p, span)
@@ -291,7 +288,7 @@ func (s *Store) refillJournal(limit SpaceLevel) error {
 		s.own.unreadable = missing
 	}
 	// Earlier store formats have kept their second copies there.
-	if len(missing) == 0 && !s.own.hasRemovedCopies && !s.migration.isDue.Load() {
+	if len(missing) == 0 && !s.own.hasRemovedCopies && s.generation == 0 && !s.migration.isDue.Load() {
 		s.own.hasRemovedCopies = s.directory.GetChild(layout.CopyDirectoryName).RemoveAll() == nil
 	}
 	return nil

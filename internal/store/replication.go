@@ -18,8 +18,6 @@ type Replication struct {
 	Unreplicated []Range
 	// ReplicatedEnd is a log position below which a peer has every block of this device.
 	ReplicatedEnd uint64
-	Outbox        Outbox
-	PeerEnd       uint64
 }
 
 // CountUnreplicated returns the number of merged local blocks that no peer is known to hold.
@@ -47,7 +45,7 @@ func (s *Store) makeReplication(view *View) Replication {
 }
 
 func (s *Store) locateUnreplicated(view *View) Replication {
-	r := Replication{Progress: *s.journal.GetProgress(), ReplicatedEnd: view.End, Outbox: view.Replication.Outbox}
+	r := Replication{Progress: *s.journal.GetProgress(), ReplicatedEnd: view.End}
 	if r.UnmergedCount = min(s.own.unmergedCount.Load(), r.UnreplicatedCount); r.UnreplicatedCount == 0 {
 		return r
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // EarlierWrites is what a store format without a journal has recorded about the local writes. The migration moves it to the journal, and clears it.
-// Its slices are replaced, never modified.
+// Only a replay modifies its slices.
 type EarlierWrites struct {
 	// Outbox is that of format 3, oldest first.
 	Outbox []OutboxRow
@@ -59,7 +59,7 @@ func (e *EarlierWrites) Contains(position uint64) bool {
 
 func (e *EarlierWrites) addRange(added mergelog.Range) {
 	if last := len(e.Ranges) - 1; last >= 0 && e.Ranges[last].End >= added.First {
-		e.Ranges[last].End = max(e.Ranges[last].End, added.End) // Only a replay gets here, before any view.
+		e.Ranges[last].End = max(e.Ranges[last].End, added.End)
 	} else {
 		e.Ranges = append(e.Ranges, added)
 	}
@@ -88,15 +88,14 @@ func (e *EarlierWrites) applyMutation(m mergelog.Mutation) {
 	case keyspace.Holders:
 		readHolders(reader, e.Outbox)
 	case keyspace.Outbox:
-		rows := ReadOutboxRows(reader)
-		readHolders(reader, rows)
-		for _, row := range rows {
-			e.joinRow(row)
+		for _, row := range DecodeOutbox(m.Value) {
+			e.JoinRow(row)
 		}
 	}
 }
 
-func (e *EarlierWrites) joinRow(other OutboxRow) {
+// JoinRow adds what other says about its writer. It modifies Outbox.
+func (e *EarlierWrites) JoinRow(other OutboxRow) {
 	index := slices.IndexFunc(e.Outbox, func(row OutboxRow) bool { return row.Last.Dot.Writer == other.Last.Dot.Writer })
 	if index < 0 {
 		index, e.Outbox = len(e.Outbox), append(e.Outbox, other)
@@ -122,8 +121,15 @@ func (c OutboxConfirmation) join(other OutboxConfirmation) OutboxConfirmation {
 	return c
 }
 
-// ReadOutboxRows reads rows without their holders.
-func ReadOutboxRows(reader *codec.Reader) (rows []OutboxRow) {
+// DecodeOutbox returns the rows of a mutation or a file of format 3.
+func DecodeOutbox(encoded []byte) []OutboxRow {
+	reader := codec.NewReader(encoded)
+	rows := readOutboxRows(reader)
+	readHolders(reader, rows)
+	return rows
+}
+
+func readOutboxRows(reader *codec.Reader) (rows []OutboxRow) {
 	for range reader.Count(reader.Len()) {
 		var row OutboxRow
 		reader.Fill(row.Last.ID[:])

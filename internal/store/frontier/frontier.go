@@ -29,10 +29,9 @@ type Frontier struct {
 	CountOffset int64
 	Genesis     block.Hash
 	// Heads are in log order. The slice is replaced, never modified, since views share it.
-	Heads       []Head
-	Replication Replication
-	Local       Local
-	Earlier     EarlierWrites
+	Heads   []Head
+	Local   Local
+	Earlier EarlierWrites
 	History
 	Fills Fills
 	// HasDotless says that the dataset has blocks with the zero dot, and that no verification with a relay has followed the first hole.
@@ -204,7 +203,7 @@ func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	readHeadDots(reader, f.Heads)
 	_, _ = reader.Uint(), readRefs(reader)
 	if reader.Len() > 0 { // Version 2 ends here.
-		f.Earlier.PeerEnd, f.Earlier.RelayEnd, f.Earlier.Outbox = reader.Uint(), reader.Uint(), ReadOutboxRows(reader)
+		f.Earlier.PeerEnd, f.Earlier.RelayEnd, f.Earlier.Outbox = reader.Uint(), reader.Uint(), readOutboxRows(reader)
 	}
 	if reader.Len() > 0 { // Version 3 ends here.
 		f.Local = readLocal(reader)

@@ -14,12 +14,10 @@ import (
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
 	CountOffset     = "ad" // the sum of the context less the length of the log
-	EarlierWrites   = "ae" // the number of withdrawn local writes without an entry in the outbox
 	Migration       = "ag" // the progress of the migration from an earlier format
 	History         = "ah" // the holes of the log
 	Dotless         = "ai" // whether the state may lack versions of blocks with the zero dot
 	Fill            = "al" // + end of a hole: its fill
-	WithdrawnRanges = "an" // local writes whose confirmation one record withdraws; only a replay reads it
 	Outbox          = "ao" // changed rows of the outbox of store format 3
 	Purges          = "ap" // the witnesses of the merged and of the collected purges
 	Holders         = "aq" // the revisions of those rows, and the peers that have confirmed them
@@ -29,7 +27,6 @@ const (
 	LocalRanges     = "au" // salvaged local writes of one record, up to store format 3
 	UnplacedPack    = "av" // + staged pack number: its blocks that store format 3 has kept; the migration removes them
 	EvictedRow      = "aw" // + writer: a row that the outbox of store format 3 has evicted
-	EvictedEntry    = EvictedRow
 	Context         = "ax" // + writer: its merged blocks
 	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
 	Setting         = "az" // + name: an opaque value of the caller
@@ -74,11 +71,6 @@ func MakeNumberKey(prefix byte, number uint64) string {
 // MakeUnplacedKey returns the UnplacedPack key of a staged pack number.
 func MakeUnplacedKey(number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(UnplacedPack), number))
-}
-
-// MakeEvictedEntryKey returns the EvictedEntry key of writer.
-func MakeEvictedEntryKey(writer block.Writer) string {
-	return string(binary.BigEndian.AppendUint64([]byte(EvictedEntry), uint64(writer)))
 }
 
 // AppendKeyPrefix adds one to each byte of key, which frees 0x00 as a terminator

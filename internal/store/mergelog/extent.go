@@ -28,8 +28,8 @@ const (
 	headerCopyOffset = sectorBytes + 2*markerBytes
 )
 
-func needsCopy(record *Record, size int) bool {
-	return record.PrecedesJournal || size <= maxCopiedRecordBytes
+func needsCopy(size int) bool {
+	return size <= maxCopiedRecordBytes
 }
 
 func alignToSector(offset int64) int64 { return (offset + sectorBytes - 1) &^ (sectorBytes - 1) }

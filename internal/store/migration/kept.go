@@ -73,7 +73,7 @@ func (m *Migration) removeObsoleteRecords(context.Context) error {
 		}
 		return nil
 	})
-	names := []string{keptCopyDirectoryName, "REISSUES", "LASTWRITE1", "RESTORED", "OUTBOX", "LASTWRITE", "EVICTED", "REFUTED", "REFUTED.allocated"}
+	names := []string{keptCopyDirectoryName, "REISSUES", "LASTWRITE1", "RESTORED", outboxFileName, lastWriteFileName, "EVICTED", "REFUTED", "REFUTED.allocated"}
 	for _, name := range names {
 		if err == nil {
 			err = m.Directory.GetChild(name).RemoveAll()

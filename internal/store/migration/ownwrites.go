@@ -2,10 +2,15 @@ package migration
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -15,6 +20,9 @@ import (
 const (
 	// maxUnjoinedRanges is the number of ranges from which the earlier formats joined the oldest ones.
 	maxUnjoinedRanges = 4096
+	// Format 3 has repeated its outbox in the first file, and each writer's last row in a sector of the second.
+	outboxFileName, lastWriteFileName = "OUTBOX", "LASTWRITE"
+	lastWriteSectorBytes              = 512
 	// Format 3 has recorded its withdrawals of confirmations under these keys too.
 	withdrawnCountKey, withdrawnRangesKey = "ae", "an"
 )
@@ -22,6 +30,10 @@ const (
 // ListOwnWrites returns the arguments of journal.Adopt. It precedes Run, and any local write.
 func (m *Migration) ListOwnWrites(ctx context.Context) (runs []journal.Run, confirmations []journal.Confirmation, err error) {
 	earlier := m.Store.GetFrontier().Earlier
+	// The files also name the last writes if the log has lost them, or if the store is retired.
+	if err := m.joinOutboxFiles(&earlier); err != nil {
+		return nil, nil, err
+	}
 	rows, err := m.completeOutbox(ctx, &earlier)
 	if len(rows) == 0 || err != nil {
 		return nil, nil, err
@@ -29,7 +41,7 @@ func (m *Migration) ListOwnWrites(ctx context.Context) (runs []journal.Run, conf
 	// Format 3 has moved the rows of old confirmed writers to the index.
 	var number uint64
 	if err := m.Index.Visit([]byte(keyspace.EvictedRow), func(_, value []byte) error {
-		for _, evicted := range frontier.ReadOutboxRows(codec.NewReader(value)) {
+		for _, evicted := range frontier.DecodeOutbox(value) {
 			if findRow(rows, evicted.Last.Dot.Writer) < 0 {
 				number += evicted.Last.Dot.Sequence
 			}
@@ -57,6 +69,48 @@ func (m *Migration) ListOwnWrites(ctx context.Context) (runs []journal.Run, conf
 		confirmations = append(confirmations, peer)
 	}
 	return runs, confirmations, nil
+}
+
+// HasOutboxFile reports whether the directory is of format 3, and its device has written a block.
+func (m *Migration) HasOutboxFile() bool {
+	hasFile, _ := m.Directory.Contains(outboxFileName) // The caller then counts more blocks as unreplicated.
+	return hasFile
+}
+
+// joinOutboxFiles adds the rows of the two files to earlier, except those that format 3 has evicted or confirmed since. It ignores damaged ones.
+func (m *Migration) joinOutboxFiles(earlier *frontier.EarlierWrites) error {
+	earlier.Outbox = slices.Clone(earlier.Outbox)
+	hasIndexedRows := len(earlier.Outbox) > 0
+	for _, name := range []string{outboxFileName, lastWriteFileName} {
+		content, err := fileutil.ReadFile(m.Directory.FS, m.Directory.Join(name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
+			return err
+		}
+		records := [][]byte{content}
+		if name == lastWriteFileName {
+			records = nil
+			for sector := range slices.Chunk(content, lastWriteSectorBytes) {
+				records = append(records, codec.NewReader(sector).Bytes())
+			}
+		}
+		for _, record := range records {
+			end := len(record) - crc32.Size
+			if end < 0 || binary.BigEndian.Uint32(record[end:]) != crc32.ChecksumIEEE(record[:end]) {
+				continue
+			}
+			for _, row := range frontier.DecodeOutbox(record[:end]) {
+				writer := row.Last.Dot.Writer
+				evicted, err := m.Index.Get(binary.BigEndian.AppendUint64([]byte(keyspace.EvictedRow), uint64(writer)))
+				if err != nil {
+					return err
+				}
+				if writer != 0 && evicted == nil && (!hasIndexedRows || row.Peer.Count < row.Last.Dot.Sequence) {
+					earlier.JoinRow(row)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func findRow(rows []frontier.OutboxRow, writer block.Writer) int {
