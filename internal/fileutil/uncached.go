@@ -27,6 +27,11 @@ func ProbeFile(fileSystem vfs.FS, path string) error {
 	return err
 }
 
+// EvictCleanPages reports whether the next reads of file, which is synced, come from the device. Only Linux supports that.
+func EvictCleanPages(file vfs.File) bool {
+	return file.Fd() != vfs.InvalidFd && evictCleanPages(file.Fd())
+}
+
 // makeAlignedPage returns PageBytes bytes whose address is a multiple of PageBytes, as O_DIRECT requires.
 func makeAlignedPage() []byte {
 	buffer := make([]byte, 2*PageBytes)

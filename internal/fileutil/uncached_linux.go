@@ -8,3 +8,7 @@ func bypassPageCache(descriptor uintptr) {
 		_ = unix.Fadvise(int(descriptor), 0, PageBytes, unix.FADV_DONTNEED)
 	}
 }
+
+func evictCleanPages(descriptor uintptr) bool {
+	return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) == nil
+}

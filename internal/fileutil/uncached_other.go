@@ -9,3 +9,5 @@ func bypassPageCache(uintptr) {}
 
 // addDirectRetry returns its arguments: only Linux has the retry.
 func addDirectRetry(file vfs.File, err error) (vfs.File, error) { return file, err }
+
+func evictCleanPages(uintptr) bool { return false }

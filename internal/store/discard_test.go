@@ -14,8 +14,8 @@ func (f *sectorFixture) failWrite(disk *switchedDisk, isFailing func(errorfs.Op)
 	disk.failIf(func(operation errorfs.Op) bool {
 		return strings.HasPrefix(operation.Path, "/data/log") && isFailing(operation)
 	})
-	if err := f.store.Write(makePut("failed", "value")); !errors.Is(err, ErrStorage) {
-		f.t.Fatalf("Write = %v, expected ErrStorage", err)
+	if err := f.store.Write(makePut("failed", "value")); !errors.Is(err, ErrOutcomeUnknown) {
+		f.t.Fatalf("Write = %v, expected ErrOutcomeUnknown", err)
 	}
 }
 
@@ -53,7 +53,7 @@ func TestWriteWhoseCopyFailedStaysAbsentAfterAKill(t *testing.T) {
 }
 
 // The disk has the same bytes as after a kill between a successful fsync and the acknowledgement, when a reader or a peer may have seen the write.
-func TestKnownFaultFailedWriteAppearsIfTheDiskRefusesItsErasure(t *testing.T) {
+func TestWriteWithAnUnknownOutcomeAppearsIfTheDiskRefusesItsErasure(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	f.put(100)
 	f.failWrite(disk, isSync)
@@ -63,6 +63,6 @@ func TestKnownFaultFailedWriteAppearsIfTheDiskRefusesItsErasure(t *testing.T) {
 	disk.intercept.Store(nil)
 	f.store.settle()
 	if live, err := s.FindVersions([]byte("failed")); err != nil || len(live) == 0 {
-		t.Fatalf("FindVersions = %v, %v, expected the known fault: remove it from docs/known-issues.md if it is fixed", live, err)
+		t.Fatalf("FindVersions = %v, %v, expected the write", live, err)
 	}
 }

@@ -1,30 +1,12 @@
 package store
 
 import (
-	"errors"
-	"syscall"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
-
-// On a full copy-on-write file system such as btrfs, even a write to allocated sectors fails.
-func TestKnownFaultKilledStoreDoesNotOpenOnAFullCopyOnWriteDisk(t *testing.T) {
-	f := newSectorFixture(t)
-	f.put(100)
-	fullDisk := newSwitchedDisk(cloneDurably(t, f.disk))
-	fullDisk.injectError(errorfs.OpFileWriteAt, "/data/log", syscall.ENOSPC)
-	s, err := Open(makeTestOptions(fullDisk, 1000))
-	if !errors.Is(err, syscall.ENOSPC) {
-		requireNoError(t, err)
-		_ = s.Close() // The disk is still full.
-	}
-	knownfault.ExpectFailure(t, err == nil, "the store does not open")
-}
 
 func TestKnownFaultBadFirstPagesPassForAReadOutage(t *testing.T) {
 	f, disk := newSwitchedFixture(t)

@@ -336,3 +336,23 @@ func TestBackupKeepsTheJournalAndItsConfirmations(t *testing.T) {
 	f.store.confirmBelow(2, true)
 	f.restoreBackup(f.store).requireJournal(2, Loss{})
 }
+
+// On a full copy-on-write file system such as btrfs, even a write to allocated sectors fails.
+func TestKilledStoreOpensOnADiskThatRefusesEveryWrite(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(100)
+	f.receive(100)
+	f.put(100)
+	s := openTestStore(t, makeTestOptions(errorfs.Wrap(cloneDurably(t, f.disk), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 1000))
+	if s.requireJournal(2, Loss{}); s.View().Digest() != f.store.View().Digest() {
+		t.Fatalf("the store has %d blocks, expected %d", s.View().End, f.store.View().End)
+	}
+	if err := s.Write(makePut("refused", "value")); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("Write = %v, expected ErrDiskFull", err)
+	}
+}

@@ -56,7 +56,7 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 			f.HasDotless, derived = true, append(derived, MakeDotlessMutation(true))
 		}
 		f.applyMerge(record.Merged)
-		if record.PrecedesJournal {
+		if record.IsLocal && record.PrecedesJournal {
 			f.Earlier.addRange(record.Merged.Range())
 		} else if record.IsLocal {
 			f.Local.applyMerge(record.Merged)

@@ -28,8 +28,9 @@ const (
 	headerCopyOffset = sectorBytes + 2*markerBytes
 )
 
-func needsCopy(size int) bool {
-	return size <= maxCopiedRecordBytes
+// needsCopy is false for a large local record, whose blocks the journal has.
+func needsCopy(record *Record, size int) bool {
+	return record.PrecedesJournal || size <= maxCopiedRecordBytes
 }
 
 func alignToSector(offset int64) int64 { return (offset + sectorBytes - 1) &^ (sectorBytes - 1) }

@@ -96,7 +96,7 @@ type Record struct {
 	Merged *Pack
 	// IsLocal says that this device wrote the blocks of Merged.
 	IsLocal bool
-	// PrecedesJournal says that IsLocal holds, and that the record is of a store format without a journal.
+	// PrecedesJournal says that a store format without a journal has written the record for local blocks, which a salvage may have merged again.
 	PrecedesJournal bool
 	Mutations       []Mutation
 	// DamagedPack has the hashes and dots of a repacked record whose payload is damaged. Only a RecordScanner sets it.

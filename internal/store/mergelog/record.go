@@ -58,7 +58,7 @@ func decodeRecord(encoded frame) (*Record, error) {
 		if origin > originLocal {
 			reader.Failf("record origin is %d, expected at most %d", origin, originLocal)
 		}
-		record.IsLocal, record.PrecedesJournal = origin == originLocal || origin == originEarlierLocal, origin == originEarlierLocal
+		record.IsLocal, record.PrecedesJournal = origin == originLocal || origin == originEarlierLocal, origin == originEarlierLocal || origin == originSalvaged
 		record.Merged = &Pack{First: reader.Uint()}
 		record.Merged.Pack = pack.ReadHeader(reader)
 		record.Merged.Payload, record.Merged.ExternalPositions = payload, make([]uint64, record.Merged.ExternalCount)

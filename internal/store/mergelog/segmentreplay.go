@@ -2,8 +2,12 @@ package mergelog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,7 +101,7 @@ func (s *segmentReplay) applyRecord(target Replayer, found frame, offset int64) 
 		at.CopyOffset = s.copyOffset
 		s.copyOffset += markerBytes + int64(at.Size)
 		s.unsynced = append(s.unsynced, at)
-	} else if s.copyOffset > 0 {
+	} else if s.copyOffset > 0 && !record.IsLocal {
 		s.uncopiedEnd = offset + int64(at.Size)
 	}
 	target.Apply(record, at)
@@ -137,10 +141,29 @@ func (s *segmentReplay) rewriteUnsynced() error {
 		err = s.file.SyncData()
 	}
 	// Records without blocks confirm no write, so they must not prevent a start on a full copy-on-write file system.
-	if err != nil && s.mergedEnd > s.syncedEnd {
+	if err != nil && s.mergedEnd > s.syncedEnd && !s.isOnDevice(err) {
 		return fmt.Errorf("%w: rewrite the records from offset %d: %w", ErrStorage, s.syncedEnd, err)
 	}
 	return nil
+}
+
+// isOnDevice reports whether the last records read the same without the page cache, after their rewrite has failed with cause.
+// Where the cache cannot be evicted, it trusts the start's fsync only on a full disk.
+func (s *segmentReplay) isOnDevice(cause error) bool {
+	hashRecords := func() (uint32, error) {
+		digest := crc32.New(castagnoli)
+		_, err := io.Copy(digest, io.NewSectionReader(s.file, s.syncedEnd, s.result.Writer.offset-s.syncedEnd))
+		return digest.Sum32(), err
+	}
+	cached, cachedError := hashRecords()
+	if s.file.SyncData() != nil {
+		return false
+	}
+	if !fileutil.EvictCleanPages(s.file) {
+		return errors.Is(cause, syscall.ENOSPC)
+	}
+	stored, err := hashRecords()
+	return stored == cached && errors.Join(cachedError, err) == nil
 }
 
 // rewriteRange skips bad sectors, since the replay has read another instance of their records.
