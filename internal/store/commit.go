@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
@@ -57,7 +58,9 @@ func makeUnknownOutcome(cause error) error {
 func (s *Store) reportFailure(cause error) error {
 	s.MeasureSpace() // Another program may have filled the disk.
 	err := cause
-	if !errors.Is(err, ErrStorage) {
+	if errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, ErrDiskFull) {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, cause)
+	} else if !errors.Is(cause, ErrStorage) {
 		err = fmt.Errorf("%w: %w", ErrStorage, cause)
 	}
 	if s.writeError.Swap(&err) == nil {
@@ -72,7 +75,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	if err := s.prepareLog(); err != nil {
 		return s.reportFailure(err)
 	}
-	isJournaled := record.IsLocal && record.Merged != nil && !record.Merged.GetBlockLink(0).Dot.IsLegacy()
+	isJournaled := record.IsLocal && record.Merged != nil
 	if isJournaled {
 		if err := s.journal.Reserve(record.Merged.Pack, s.GetSpace().ReserveBytes/preallocationsPerReserve); err != nil {
 			return s.reportFailure(err)
@@ -143,7 +146,7 @@ func (s *Store) makeView(generation uint64) *View {
 		MissingCount:    s.frontier.Staging.CountMissing(),
 		IsSweeping:      s.frontier.Staging.IsSweepDue(),
 		IsRestaging:     s.frontier.Staging.IsRestaging(),
-		Replication:     Replication{Outbox: s.frontier.Replication.Outbox},
+		earlierWrites:   s.frontier.Earlier.Ranges,
 		localSpans:      s.frontier.Local.Spans,
 		headsDigest:     new(headsDigest),
 		History:         s.frontier.History,

@@ -136,9 +136,11 @@ func (s *Store) start(ctx context.Context) error {
 	var err error
 	if s.HasDamagedIndex() && s.HasWholeLog() && s.HasRoomToRebuild() {
 		err = s.rebuild.getCause()
-	} else if err = s.openRetired(ctx); err == nil {
-		s.completeJournal()
-		return nil
+	} else if err = s.adoptEarlierWrites(ctx); err == nil {
+		if err = s.openRetired(ctx); err == nil {
+			s.completeJournal()
+			return nil
+		}
 	}
 	_ = s.closeFiles() // Each step of the next start repeats what this one has not made durable.
 	return err
@@ -183,7 +185,7 @@ func (s *Store) openIndexAndLog() (err error) {
 		return err
 	}
 	s.log = mergelog.NewReader(mergelog.ReaderOptions{
-		Files: s.files, Copies: mergelog.CopyFiles{Directory: s.storeDirectory.GetChild(layout.CopyDirectoryName)}, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
+		Files: s.files, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
 		FindLocation: s.findLocation, OnDamage: s.addDamage, Logger: s.options.Logger,
 	})
 	s.valueCache = valuecache.New(values, valueRunsPerCache*s.options.ValueRunBytes)

@@ -122,6 +122,7 @@ func TestStartTakesTheLastWritesFromTheJournal(t *testing.T) {
 	for _, damage := range []string{"missing segment", "zeroed copies"} {
 		t.Run(damage, func(t *testing.T) {
 			f := newSectorFixture(t)
+			requireNoError(t, f.store.Checkpoint())
 			for range 10 {
 				f.store.hasClockJumped.Store(true)
 				f.put(10, 10)
@@ -146,20 +147,22 @@ func TestStartTakesTheLastWritesFromTheJournal(t *testing.T) {
 
 func TestStartTakesTheLastWritesFromTheLog(t *testing.T) {
 	for _, isCheckpointed := range []bool{false, true} {
-		f := newSectorFixture(t)
-		f.put(10, 10)
-		f.receive(100)
-		if f.put(10); isCheckpointed {
-			requireNoError(t, f.store.Checkpoint())
-		}
-		f.disk = cloneDurably(t, f.disk)
-		requireNoError(t, errors.Join(f.disk.RemoveAll("/data/journal"), f.disk.RemoveAll("/data/control")))
-		openTestStore(t, makeTestOptions(f.disk, 1000)).requireJournal(3, Loss{})
-		s := openBesideJournal(t, f.disk, f.history.blocks[0])
-		requireNoError(t, s.MergeJournal())
-		s.deliver(f.history.blocks[3:4], 1)
-		requireNoError(t, s.CarryJournal())
-		s.requireJournal(3, Loss{})
+		t.Run(fmt.Sprint(isCheckpointed), func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.put(10, 10)
+			f.receive(100)
+			if f.put(10); isCheckpointed {
+				requireNoError(t, f.store.Checkpoint())
+			}
+			f.disk = cloneDurably(t, f.disk)
+			requireNoError(t, errors.Join(f.disk.RemoveAll("/data/journal"), f.disk.RemoveAll("/data/control")))
+			openTestStore(t, makeTestOptions(f.disk, 1000)).requireJournal(3, Loss{})
+			s := openBesideJournal(t, f.disk, f.history.blocks[0])
+			requireNoError(t, s.MergeJournal())
+			s.deliver(f.history.blocks[3:4], 1)
+			requireNoError(t, s.CarryJournal())
+			s.requireJournal(3, Loss{})
+		})
 	}
 }
 
@@ -230,7 +233,7 @@ func TestFailedWriteIsAbsentUnlessItsOutcomeIsUnknown(t *testing.T) {
 			}
 			if isUnknown {
 				unknownCount++
-			} else if errors.Is(err, syscall.ENOSPC) {
+			} else if errors.Is(err, ErrDiskFull) {
 				fullCount++
 			}
 			images := []vfs.FS{cloneDurably(t, memory), memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
@@ -287,16 +290,18 @@ func TestWriteThatOnlyTheLogHasSavedHasAnUnknownOutcome(t *testing.T) {
 
 func TestDamagedPackOfLocalWritesIsRepairedFromTheJournal(t *testing.T) {
 	for _, inHeader := range []bool{false, true} {
-		f := newSectorFixture(t)
-		requireNoError(t, f.store.Checkpoint())
-		f.put(100, 100)
-		requireNoError(t, f.store.Checkpoint())
-		repair, err := f.store.StartRepair(f.store.damagePack(1, inHeader).Positions)
-		if err != nil || len(repair.Needed) > 0 {
-			t.Fatalf("StartRepair = %+v, %v, expected no needed block", repair, err)
-		}
-		requireNoError(t, f.store.FinishRepair(repair))
-		f.store.requireVerified()
+		t.Run(fmt.Sprint(inHeader), func(t *testing.T) {
+			f := newSectorFixture(t)
+			requireNoError(t, f.store.Checkpoint())
+			f.put(100, 100)
+			requireNoError(t, f.store.Checkpoint())
+			repair, err := f.store.StartRepair(f.store.damagePack(1, inHeader).Positions)
+			if err != nil || len(repair.Needed) > 0 {
+				t.Fatalf("StartRepair = %+v, %v, expected no needed block", repair, err)
+			}
+			requireNoError(t, f.store.FinishRepair(repair))
+			f.store.requireVerified()
+		})
 	}
 }
 
@@ -330,4 +335,24 @@ func TestBackupKeepsTheJournalAndItsConfirmations(t *testing.T) {
 	f.put(100, 100, 100)
 	f.store.confirmBelow(2, true)
 	f.restoreBackup(f.store).requireJournal(2, Loss{})
+}
+
+// On a full copy-on-write file system such as btrfs, even a write to allocated sectors fails.
+func TestKilledStoreOpensOnADiskThatRefusesEveryWrite(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(100)
+	f.receive(100)
+	f.put(100)
+	s := openTestStore(t, makeTestOptions(errorfs.Wrap(cloneDurably(t, f.disk), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 1000))
+	if s.requireJournal(2, Loss{}); s.View().Digest() != f.store.View().Digest() {
+		t.Fatalf("the store has %d blocks, expected %d", s.View().End, f.store.View().End)
+	}
+	if err := s.Write(makePut("refused", "value")); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("Write = %v, expected ErrDiskFull", err)
+	}
 }

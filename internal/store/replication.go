@@ -18,8 +18,6 @@ type Replication struct {
 	Unreplicated []Range
 	// ReplicatedEnd is a log position below which a peer has every block of this device.
 	ReplicatedEnd uint64
-	Outbox        Outbox
-	PeerEnd       uint64
 }
 
 // CountUnreplicated returns the number of merged local blocks that no peer is known to hold.
@@ -35,7 +33,19 @@ func (r *Replication) CountPositions() (count uint64) {
 
 // makeReplication does no I/O.
 func (s *Store) makeReplication(view *View) Replication {
-	r := Replication{Progress: *s.journal.GetProgress(), ReplicatedEnd: view.End, Outbox: view.Replication.Outbox}
+	r := s.locateUnreplicated(view)
+	if len(view.earlierWrites) > 0 {
+		// The migration may need a prune, and has yet to carry the writes without a dot.
+		r.Unreplicated, r.ReplicatedEnd = slices.Concat(view.earlierWrites, r.Unreplicated), view.earlierWrites[0].First
+		if r.LastNumber == 0 {
+			r.UnreplicatedCount = r.CountPositions()
+		}
+	}
+	return r
+}
+
+func (s *Store) locateUnreplicated(view *View) Replication {
+	r := Replication{Progress: *s.journal.GetProgress(), ReplicatedEnd: view.End}
 	if r.UnmergedCount = min(s.own.unmergedCount.Load(), r.UnreplicatedCount); r.UnreplicatedCount == 0 {
 		return r
 	}

@@ -141,6 +141,9 @@ type Store struct {
 	// remoteEnd follows the last block from a peer. The counts are those of View.
 	remoteEnd, snapshotCount, irregularCount uint64
 
+	// lastHistoryCheck belongs to the caller of CheckFilledHistory.
+	lastHistoryCheck historyCheck
+
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
 	// droppedFillEnd is the end of the last hole whose fill was dropped. Filling it again would keep a restaging from ending.

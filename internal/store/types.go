@@ -43,10 +43,6 @@ type (
 	History = frontier.History
 	// ContextEntry counts the merged blocks of one writer.
 	ContextEntry = causal.Entry
-	// Outbox names the blocks of this device that no relay has confirmed.
-	Outbox = frontier.Outbox
-	// OutboxEntry describes the blocks that this device has written under one writer.
-	OutboxEntry = frontier.OutboxEntry
 	// MissingBlock is a parent of a staged block that is not stored.
 	MissingBlock = staging.MissingBlock
 	// Verification is the result of Verify.

@@ -3,9 +3,6 @@ package frontier
 import (
 	"slices"
 
-	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -30,20 +27,4 @@ func (h History) AddHole(first uint64, prefix Prefix) History {
 		h.Horizon = prefix
 	}
 	return h
-}
-
-// MakeLocalMutation returns the mutation that marks ranges of its record's own pack as local writes that are known only by position.
-// The checkpoint stores its effect, so Load ignores its key.
-func MakeLocalMutation(ranges []mergelog.Range) mergelog.Mutation {
-	var value []byte
-	for _, positions := range ranges {
-		value = codec.AppendUints(value, positions.First, positions.End)
-	}
-	return mergelog.Mutation{Key: keyspace.LocalRanges, Value: value}
-}
-
-func (r *Replication) readLocalRanges(reader *codec.Reader) {
-	for reader.Len() > 0 {
-		r.addOwn(block.Ref{}, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
-	}
 }

@@ -22,7 +22,6 @@ const (
 	FleetFileName        = "FLEET"
 	HolesFileName        = "HOLES"
 	RollbackFileName     = "ROLLBACK"
-	OutboxFileName       = "OUTBOX"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
 	JournalDirectoryName = "journal"

@@ -33,7 +33,6 @@ const (
 // Reader reads packs by log position, through a cache. It is safe for concurrent use.
 type Reader struct {
 	files        Files
-	copies       CopyFiles
 	logger       *slog.Logger
 	cache        *packCache
 	findLocation func(position uint64) (Location, error)
@@ -42,8 +41,7 @@ type Reader struct {
 
 // ReaderOptions configures a Reader.
 type ReaderOptions struct {
-	Files  Files
-	Copies CopyFiles
+	Files Files
 	// CacheBytes limits the cache of decoded packs.
 	CacheBytes int
 	// FindLocation returns the location of the pack that contains a log position.
@@ -55,7 +53,7 @@ type ReaderOptions struct {
 
 // NewReader returns a reader with an empty cache.
 func NewReader(o ReaderOptions) *Reader {
-	return &Reader{files: o.Files, copies: o.Copies, logger: o.Logger, cache: newPackCache(o.CacheBytes), findLocation: o.FindLocation, onDamage: o.OnDamage}
+	return &Reader{files: o.Files, logger: o.Logger, cache: newPackCache(o.CacheBytes), findLocation: o.FindLocation, onDamage: o.OnDamage}
 }
 
 // FindLocation returns the location of the pack that contains position.
@@ -140,18 +138,15 @@ func (f Files) readAt(at Location, size int) (frame, error) {
 // readChecked reads at least size bytes of the record at a location. It restores a damaged one from its copy, if there is one.
 func (r *Reader) readChecked(at Location, size int) (frame, error) {
 	encoded, err := r.files.readAt(at, size)
-	if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+	if !isDamage(err) {
 		return encoded, err
 	}
 	original := r.findCopy(at)
 	if original == nil {
 		return nil, err
 	}
-	// A missing file is created again, unless a checkpoint or a prune has removed it.
-	if isDamage(err) || r.isCurrentLocation(at) {
-		r.logger.Warn("a stored record is damaged, and was read from its second copy", "file", at.File.GetName(), "offset", at.Offset,
-			"error", errors.Join(err, r.files.restore(at, original), r.files.Sync()))
-	}
+	r.logger.Warn("a stored record is damaged, and was read from its second copy", "file", at.File.GetName(), "offset", at.Offset,
+		"error", errors.Join(err, r.files.restore(at, original)))
 	return original, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -14,10 +15,12 @@ import (
 	"github.com/norvane/dagkv/internal/compatibility"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // A fleet that starts from format 1 has the directories that the released version wrote: a whole history with
-// a staged branch, or a pruned one. Each node also has format 1 blocks that only some of the others had received.
+// a staged branch, or a pruned one. Each node with the whole history also has format 1 blocks that only some of the others had received.
+// Its first process runs the migration.
 
 const legacyFixtures = "testdata/v1"
 
@@ -110,10 +113,21 @@ func (s *scenario) createLegacyFleet() (err error) {
 			return err
 		}
 		n.observed.isCatchingUp = false
+		if s.drawBool(0.3) {
+			n.startCrashCountdown = s.drawInt(1, 150)
+		}
+		if fixture == "relay" && n.index > 0 && s.drawBool(0.2) {
+			continue // No earlier Open has migrated this disk.
+		}
 		if err := n.useLegacyStore(func(target *store.Store) (err error) {
-			branches, err = s.addLegacyBlocks(n, target, branches)
-			return errors.Join(err, target.PutSettings(ready))
+			if fixture == "relay" { // A store with a hole merges no block of format 1.
+				branches, err = s.addLegacyBlocks(n, target, branches)
+			}
+			return errors.Join(err, target.JoinDotlessHeads(), target.PutSettings(ready))
 		}); err != nil {
+			return err
+		}
+		if err := (layout.Directory{FS: n.disk, Path: dataDirectory}).WriteFormat(layout.MakeMigratingFormatText()); err != nil {
 			return err
 		}
 	}
@@ -143,10 +157,20 @@ func (s *scenario) addLegacyBlocks(n *node, target *store.Store, branches []*pac
 	return append(branches, branch), err
 }
 
-// buildLegacyBranch returns a chain of format 1 blocks on the heads of target, as the released version wrote them.
+// buildLegacyBranch returns a chain of format 1 blocks above those of target, as the released version wrote them.
 func (s *scenario) buildLegacyBranch(n *node, target *store.Store, blockCount int) (*pack.Builder, error) {
-	history, err := s.model.findHistory(target, target.View().Heads)
-	builder, parents, written := &pack.Builder{}, store.ListLinks(target.View().Heads), make(map[string][]block.Version)
+	merged, err := s.model.findHistory(target, target.View().Heads)
+	if err != nil {
+		return nil, err
+	}
+	builder, history, written := &pack.Builder{}, &bitset.BitSet{}, make(map[string][]block.Version)
+	var parents []block.Link
+	for _, b := range slices.Backward(s.model.blocks) {
+		if b.Dot.IsLegacy() && merged.Test(b.index) && !history.Test(b.index) {
+			parents = append(parents, b.Link)
+			history.InPlaceUnion(b.history)
+		}
+	}
 	var encoder block.Encoder
 	for ; blockCount > 0 && err == nil; blockCount-- {
 		operations := s.drawOperations(40)
