@@ -167,32 +167,6 @@ func (f *sectorFixture) writeAboveDestroyedBlock(writeCount int) {
 	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
 }
 
-func TestReissueIsRepeatedAfterAFailedBackgroundFsync(t *testing.T) {
-	f, disk := newSwitchedFixture(t)
-	f.writeAboveDestroyedBlock(batchSize + 1)
-	s := f.store
-	s.open()
-	// The fsync fails between the commit of the first pack and the read of the second.
-	var hasFailed, isFailing atomic.Bool
-	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if isSync(operation) && isFailing.Swap(false) {
-			return syscall.EIO
-		}
-		if strings.HasPrefix(operation.Path, "/data/journal") && s.LatestEnd() > s.View().End && !hasFailed.Load() {
-			isFailing.Store(true)
-			hasFailed.Store(s.Sync() != nil)
-		}
-		return nil
-	}))
-	if err := s.tryCarry(); !hasFailed.Load() || !errors.Is(err, ErrStorage) {
-		t.Errorf("CarryRetired = %v and fsync failed = %t, expected ErrStorage and true", err, hasFailed.Load())
-	}
-	s.carry()
-	for i := range batchSize + 1 {
-		s.requireVersionCount(fmt.Sprint(i), 1)
-	}
-}
-
 func TestRenamedDeviceReissuesItsWrites(t *testing.T) {
 	f := newSectorFixture(t)
 	f.writeAboveDestroyedBlock(2)

@@ -31,20 +31,17 @@ func TestFirstPruneNeedsNoNewFile(t *testing.T) {
 	}
 }
 
-func TestKnownFaultDamagedIndexPreventsAStartOnAFullDisk(t *testing.T) {
+func TestDamagedIndexPreventsNoStartOnAFullDisk(t *testing.T) {
 	f, disk := newPrunedFixture(t)
 	f.put(100)
 	f.store.close()
 	f.flipTables()
 	disk.injectError(errorfs.OpFileWrite, "/data", syscall.ENOSPC)
-	s, err := Open(f.store.options)
-	disk.intercept.Store(nil)
-	if !errors.Is(err, syscall.ENOSPC) {
-		requireNoError(t, err)
-		requireNoError(t, s.Close())
-	}
 	f.store.open()
-	knownfault.ExpectFailure(t, err == nil, "the store does not open")
+	disk.intercept.Store(nil)
+	f.store.deliver(f.history.blocks[:2], 1)
+	f.store.carry()
+	f.store.requireStored(f.history, makeSet(f.history.blocks))
 }
 
 func TestKnownFaultReleasedFileIsDamageOnAFullCopyOnWriteDisk(t *testing.T) {

@@ -25,13 +25,13 @@ const cacheBytesPerLogRead = 2 << 20
 
 // dataDirectory is what outlives a store: the lock, the journal and the control files.
 type dataDirectory struct {
-	options    Options
-	directory  layout.Directory
-	retryFS    *recovery.RetryFS
-	lock       io.Closer
-	journal    *journal.Journal
-	holeRecord *retirement.HoleRecord
-	migration  migrationState
+	options     Options
+	directory   layout.Directory
+	retryFS     *recovery.RetryFS
+	lock        io.Closer
+	journal     *journal.Journal
+	storeRecord *retirement.Record
+	migration   migrationState
 	// disposableNames has the arguments of OpenDisposableDirectory as its keys.
 	disposableNames sync.Map
 	// isErasureIncomplete says that a replaced directory or a retired file has outlasted the last erasure.
@@ -80,7 +80,7 @@ func (d *dataDirectory) openStore(ctx context.Context) (s *Store, err error) {
 		defer d.retryFS.EnableDelays(ctx)()
 	}
 	if d.journal == nil {
-		if d.holeRecord, err = retirement.OpenHoleRecord(d.getRetryingDirectory()); err == nil {
+		if d.storeRecord, err = retirement.OpenRecord(d.getRetryingDirectory()); err == nil {
 			err = d.openJournal()
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Store) start(ctx context.Context) error {
 	if err := s.openIndexAndLog(); err != nil {
 		return err
 	}
-	if s.holeRecord.IsDamaged(s.generation) {
+	if s.storeRecord.IsDamaged(s.generation) {
 		s.reportIndexDamage(errors.New("an earlier run has found the damage"))
 	}
 	var err error

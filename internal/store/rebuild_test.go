@@ -57,11 +57,11 @@ func TestIndexDamageIsSavedByMaintenance(t *testing.T) {
 	t.Parallel()
 	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
 	s.reportIndexDamage(errors.New("damage"))
-	if s.holeRecord.IsDamaged(0) {
+	if s.storeRecord.IsDamaged(0) {
 		t.Fatal("the report itself has saved the damage")
 	}
 	s.settle()
-	if record, err := retirement.OpenHoleRecord(s.directory); err != nil || !record.IsDamaged(0) {
-		t.Fatalf("OpenHoleRecord = %v without the damage after maintenance", err)
+	if record, err := retirement.OpenRecord(s.directory); err != nil || !record.IsDamaged(0) {
+		t.Fatalf("OpenRecord = %v without the damage after maintenance", err)
 	}
 }

@@ -4,18 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/norvane/dagkv/internal/pack"
 )
 
-// batchSize is the number of blocks in each pack of the writes that a test carries.
+// batchSize is the most blocks that are carried before the interruption.
 const batchSize = 512
 
-// interruptReissue returns a restarted store that has carried only the first batchSize of writeCount writes, and has pruned those carriers.
+// interruptReissue returns a restarted store that has carried only a part of writeCount writes, and has pruned those carriers.
 // The index of a write is its value, and getKey returns its key. All writes have the same clock, so a repeated key gets a raised time.
 func interruptReissue(t *testing.T, writeCount int, getKey func(index int) string) *testStore {
 	t.Helper()
@@ -26,33 +23,28 @@ func interruptReissue(t *testing.T, writeCount int, getKey func(index int) strin
 // interruptReissueWithBlocks is interruptReissue, and also returns the pruned blocks.
 func interruptReissueWithBlocks(t *testing.T, writeCount int, getKey func(index int) string) (*testStore, []*testBlock) {
 	t.Helper()
-	f, disk := newSwitchedFixture(t)
+	f, _ := newSwitchedFixture(t)
 	s := f.store
 	f.put(100)
 	var writes []*Write
 	for i := range writeCount {
 		writes = append(writes, makePut(getKey(i), fmt.Sprint(i)))
 	}
-	requireNoError(t, errors.Join(s.Write(writes[:batchSize]...), s.Checkpoint()))
-	s.reopen()
-	requireNoError(t, s.Write(writes[batchSize:]...))
+	requireNoError(t, s.Write(writes...))
 	s.close()
 	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
-	requireNoError(t, f.disk.RemoveAll("/data/index"))
 	s.open()
-	firstPosition := s.LatestEnd()
-	var hasFailed atomic.Bool
-	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if strings.HasPrefix(operation.Path, "/data/journal") && operation.Kind.ReadOrWrite() == errorfs.OpIsRead && s.LatestEnd() > firstPosition {
-			hasFailed.Store(true)
-			return syscall.EMFILE
+	firstPosition, isFirst := s.LatestEnd(), true
+	requireNoError(t, s.journal.VisitPacks(0, func(p *pack.Pack) error {
+		carriers, err := p.ListCarriers(func(index int) bool { return index < batchSize })
+		if err == nil && isFirst && len(carriers) > 0 {
+			isFirst = false
+			_, err = successor{s.Store}.commitCarriers(carriers)
 		}
-		return nil
+		return err
 	}))
-	err := s.tryCarry()
-	disk.intercept.Store(nil)
-	if count := s.LatestEnd() - firstPosition; err == nil || !hasFailed.Load() || count != batchSize {
-		t.Fatalf("CarryRetired = %v after %d blocks, expected the injected error after %d", err, count, batchSize)
+	if count := s.LatestEnd() - firstPosition; count == 0 || count >= uint64(writeCount) {
+		t.Fatalf("%d blocks are carried, expected a part of %d", count, writeCount)
 	}
 	requireNoError(t, s.Sync())
 	blocks := slices.Concat(f.history.blocks[:1], s.copyLog(f.history, firstPosition))

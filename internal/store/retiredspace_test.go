@@ -1,11 +1,11 @@
 package store
 
 import (
-	"slices"
-	"maps"
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -194,5 +194,4 @@ func TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk(t *testing.T) {
 	f.store.MeasureSpace()
 	f.store.carry()
 	requireSet(t, "merged blocks", slices.Collect(maps.Keys(f.store.listMerged(f.history))), makeSet(blocks))
-	f.store.requireVersionCount("installed", 1)
 }

@@ -69,13 +69,16 @@ func (s *testStore) requireExported(expected blockSet) {
 
 func TestRebuildOnAFullDiskKeepsOwnStagedBlocks(t *testing.T) {
 	disk := vfs.NewMem()
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30})
 	if s.HasRoomToRebuild() {
 		t.Fatal("HasRoomToRebuild = true, expected false")
 	}
 	requireNoError(t, s.rebuildIndex())
-	s.requireExported(own)
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30})
+	s.MeasureSpace()
+	s.carry()
+	s.requireCarried(h, own)
 }
 
 func TestFailedRestagingKeepsOwnStagedBlocks(t *testing.T) {

@@ -182,6 +182,7 @@ func TestDamageToTheLastReceivedRecordIsNotATornWrite(t *testing.T) {
 		}
 		salvageCount++
 		s.deliver(f.history.blocks[1:2], 1)
+		s.carry()
 		s.settle()
 		s.requireStored(f.history, makeSet(f.history.blocks))
 	})
@@ -239,6 +240,10 @@ func TestStartCompletesTheCopyAndTheSealOfAKilledWrite(t *testing.T) {
 	flipByte(t, f.disk, f.store.files.GetPath(at.File), at.CopyOffset+500)
 	openTestStore(t, makeTestOptions(f.disk, 1000))
 	f.visitFaults(func(s *testStore, fault string) {
+		if s.isSalvaged() {
+			s.deliver(f.history.blocks[1:2], 1)
+			s.carry()
+		}
 		if isStored, err := s.IsStored(f.history.blocks[2].getRef()); !isStored || s.View().End < 3 && !s.isSalvaged() {
 			t.Fatalf("%s: %d blocks remain, salvaged = %v, last block stored = %v, %v", fault, s.View().End, s.isSalvaged(), isStored, err)
 		}

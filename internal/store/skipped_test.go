@@ -53,8 +53,8 @@ func TestValueSupersededByALostBlockSurvivesPruning(t *testing.T) {
 	}
 	requireNoError(t, s.state.CopyValues())
 	s.damagePack(lost.Position, false)
-	if s.reopen(); s.View().End != lost.Position {
-		t.Fatalf("the log has %d blocks, expected a cut at %d", s.View().End, lost.Position)
+	if s.reopen(); !s.IsRebuilt() {
+		t.Fatal("IsRebuilt = false, expected true")
 	}
 	requireNoError(t, s.Checkpoint())
 	s.pruneAll()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
@@ -17,9 +16,6 @@ import (
 	"github.com/norvane/dagkv/internal/store/retirement"
 	"github.com/norvane/dagkv/internal/store/state"
 )
-
-// carriedSetting has the number of generations whose first Carry has ended. A store with read errors is carried again and again.
-const carriedSetting = "carried-stores"
 
 // successor is the store as the retirement.Successor of the retired ones.
 type successor struct{ *Store }
@@ -32,7 +28,7 @@ func (s *Store) openRetired(ctx context.Context) error {
 		return err
 	}
 	s.rebuild.isUnacknowledged.Store(err == nil && (s.generation > 0 && acknowledged == nil || salvaged != nil))
-	if s.retired, err = retirement.Open(s.getRetryingDirectory(), s.generation, s.holeRecord, successor{s}, s.IsRebuilt(), s.options.Logger); err != nil || !s.IsRebuilt() {
+	if s.retired, err = retirement.Open(s.getRetryingDirectory(), s.generation, s.storeRecord, successor{s}, s.IsRebuilt(), s.options.Logger); err != nil || !s.IsRebuilt() {
 		return err
 	}
 	// A killed Retire may have left the directory of the store without its fsync.
@@ -93,7 +89,7 @@ func (s *Store) isOwn(content *block.Block) bool {
 	return !content.IsJoin() && (string(content.Author) == s.options.Author || s.journal.IsOwn(content.Dot))
 }
 
-func (s successor) IsOwn(content *block.Block) bool { return s.isOwn(content) }
+func (s successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(content) }
 
 func (s successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation
@@ -216,21 +212,12 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 	return carrier, nil
 }
 
-func (s successor) MarkCarried(generation uint64, isLoss bool, carriedCount int) error {
-	if isLoss && !defect.IsEnabled(defect.NoLossReport) {
-		s.options.Logger.Error("damage has destroyed blocks that no peer in reach has")
-		if err := s.recordLoss(Loss{LostCount: 1, ReissuedCount: uint64(carriedCount)}); err != nil {
-			return err
-		}
+func (s successor) RecordLoss(carriedCount int) error {
+	if defect.IsEnabled(defect.NoLossReport) {
+		return nil
 	}
-	return s.RunDurably(func() error {
-		return s.PutSettings(Setting{Name: carriedSetting, Value: codec.AppendUints(nil, generation+1)})
-	})
-}
-
-func (s successor) WasCarried(generation uint64) bool {
-	value, _ := s.GetSetting(carriedSetting) // A repeated first Carry only repeats its report.
-	return generation < codec.NewReader(value).Uint()
+	s.options.Logger.Error("damage has destroyed blocks that no peer in reach has")
+	return s.recordLoss(Loss{LostCount: 1, ReissuedCount: uint64(carriedCount)})
 }
 
 func isDiskFull(err error) bool { return errors.Is(err, syscall.ENOSPC) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -23,10 +24,26 @@ func (r *Replica) acceptRebuild() error {
 		return nil
 	}
 	state, err := r.chooseSalvagedState()
-	if err != nil {
+	if err == nil {
+		err = r.acknowledgeRebuild(r.store, state)
+	}
+	// A full disk must not prevent the recovery that frees it. The replica is then recovering, and saveState acknowledges the rebuild.
+	if errors.Is(err, syscall.ENOSPC) {
+		r.store.Retired().Acknowledge()
+		return nil
+	}
+	return err
+}
+
+// saveState makes state durable.
+func (r *Replica) saveState(state store.Setting) error {
+	if r.store.IsRebuilt() {
+		return r.store.AcknowledgeRebuild(state)
+	}
+	if err := r.store.PutSettings(state); err != nil {
 		return err
 	}
-	return r.acknowledgeRebuild(r.store, state)
+	return r.store.Sync()
 }
 
 // TransferReadiness copies the device table of the closed replica r to rebuilt. The next

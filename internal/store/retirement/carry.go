@@ -30,7 +30,7 @@ func (r *retiredStore) visitOwnStaged(ctx context.Context, visit func(*pack.Pack
 		return nil
 	}
 	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), func(p *pack.Pack) error {
-		own, err := p.Select(func(i int) bool { return r.set.successor.IsOwn(&p.Blocks[i]) })
+		own, err := p.Select(func(i int) bool { return r.set.successor.IsOwnWrite(&p.Blocks[i]) })
 		if own == nil || err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
@@ -48,9 +48,10 @@ func (r *retiredStore) restoreStaged(ctx context.Context) error {
 		return nil
 	}
 	r.stagedTips = nil
+	entry := r.set.record.getEntry(r.generation)
 	err := r.set.successor.RunDurably(func() error {
 		return r.visitOwnStaged(ctx, func(own *pack.Pack) error {
-			statuses, err := r.set.successor.Merge(own, !r.set.successor.WasCarried(r.generation))
+			statuses, err := r.set.successor.Merge(own, !entry.wasCarried)
 			r.stagedTips.addUnsafe(own, statuses)
 			return err
 		})
@@ -88,16 +89,19 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	entry, isKnown := r.set.holes.findEntry(r.generation)
+	entry := r.set.record.getEntry(r.generation)
 	areHolesMerged, err := successor.AreMerged(entry.heads)
 	hasUnmerged := slices.ContainsFunc(r.files, (*logFile).hasUnmerged)
 	// An unmerged block has lost an ancestor, unless that is in a hole, whose effects the index has supplied.
-	isLoss := areHolesMerged && hasUnmerged && (isKnown || len(r.indexes) == 0 || hasSkippedDamage) || !areHolesMerged && (hasSkippedDamage || len(r.indexes) == 0)
-	if err == nil && !successor.WasCarried(r.generation) {
-		err = successor.MarkCarried(r.generation, isLoss && !r.isLeftover, blockCount)
+	isLoss := areHolesMerged && hasUnmerged && (entry.hasHeads || len(r.indexes) == 0 || hasSkippedDamage) || !areHolesMerged && (hasSkippedDamage || len(r.indexes) == 0)
+	if isLoss && !r.isLeftover && !entry.wasCarried && err == nil {
+		err = successor.RecordLoss(blockCount)
 	}
 	if err != nil {
 		return err
+	}
+	if !r.isLeftover {
+		_ = r.set.record.markCarried(r.generation) // Otherwise the next run may repeat the report.
 	}
 	if blockCount+versionCount > 0 {
 		r.set.logger.Warn("writes that only a retired store had were written again", "blocks", blockCount, "versions", versionCount, "directory", r.directory.Path)
@@ -105,7 +109,7 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	for _, file := range r.files {
 		file.isSafe = true
 	}
-	hasEveryBlock := isKnown && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
+	hasEveryBlock := entry.hasHeads && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
 	r.isCarried, r.isIndexSafe = true, r.isIndexSafe || !r.isIndexUnreadable || hasEveryBlock
 	return nil
 }

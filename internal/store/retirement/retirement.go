@@ -2,7 +2,7 @@
 // and an empty successor takes its place. The successor merges the retired blocks, catches up from peers, and then carries
 // whatever it neither has nor supersedes. A retired file is removed once its content is durable there or on a peer.
 //
-// The directory listing is the only durable state, and each step is idempotent, so a crash repeats steps and loses nothing.
+// The directory listing says which stores are retired, and each step is idempotent, so a crash repeats steps and loses nothing.
 package retirement
 
 import (
@@ -47,11 +47,9 @@ type Successor interface {
 	CarryVersions(versions []state.IntactVersion) (carriedCount int, err error)
 	// CarryJournal is Carry for the unmerged blocks of the journal, durably.
 	CarryJournal() error
-	// MarkCarried ends the first Carry of the store of generation. With isLoss it reports that a block which that store had merged is gone.
-	MarkCarried(generation uint64, isLoss bool, carriedCount int) error
-	// WasCarried reports whether MarkCarried has succeeded for generation, also in an earlier run.
-	WasCarried(generation uint64) bool
-	IsOwn(content *block.Block) bool
+	// RecordLoss durably reports that a block which the retired store had merged is gone.
+	RecordLoss(carriedCount int) error
+	IsOwnWrite(content *block.Block) bool
 	AreMerged(refs []block.Ref) (bool, error)
 	// LatestEnd returns the length of the log.
 	LatestEnd() uint64
@@ -60,7 +58,7 @@ type Successor interface {
 // Set is the retired stores of a data directory. Its methods are safe for concurrent use.
 type Set struct {
 	root      layout.Directory
-	holes     *HoleRecord
+	record    *Record
 	successor Successor
 	logger    *slog.Logger
 
@@ -80,8 +78,8 @@ type Set struct {
 }
 
 // Open lists the stores of root that precede the one of generation. isProvisional lasts until Acknowledge.
-func Open(root layout.Directory, generation uint64, holes *HoleRecord, successor Successor, isProvisional bool, logger *slog.Logger) (*Set, error) {
-	s := &Set{root: root, holes: holes, successor: successor, logger: logger, isProvisional: isProvisional, confirmed: make(map[block.Ref]bool)}
+func Open(root layout.Directory, generation uint64, record *Record, successor Successor, isProvisional bool, logger *slog.Logger) (*Set, error) {
+	s := &Set{root: root, record: record, successor: successor, logger: logger, isProvisional: isProvisional, confirmed: make(map[block.Ref]bool)}
 	generations, err := listGenerations(root)
 	for _, earlier := range generations {
 		retired := &retiredStore{set: s, generation: earlier, directory: GetDirectory(root, earlier), isLeftover: generation == 0}
@@ -161,8 +159,8 @@ func (s *Set) mergeNext(ctx context.Context) (more bool, err error) {
 	}
 	end := s.successor.LatestEnd()
 	err = s.successor.MergeJournal()
-	for i := 0; i < len(s.stores) && err == nil; i++ {
-		err = s.stores[i].restoreStaged(ctx)
+	for _, retired := range s.stores {
+		err = errors.Join(err, retired.restoreStaged(ctx))
 	}
 	return s.successor.LatestEnd() > end, err
 }

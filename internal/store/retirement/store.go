@@ -126,8 +126,8 @@ func (r *retiredStore) checkWhole() error {
 	if r.hasUnlistedFiles || r.isLeftover || r.set.successor.LatestEnd() < end || !r.isStagedRestored || len(r.stagedTips) > 0 || !r.getLog().HasIntactTail() {
 		return nil
 	}
-	entry, isKnown := r.set.holes.findEntry(r.generation)
-	if !isKnown {
+	entry := r.set.record.getEntry(r.generation)
+	if !entry.hasHeads {
 		r.isWhole = !slices.ContainsFunc(r.indexes, r.mayHaveHoles) && !slices.Contains(r.entries, layout.HolesFileName)
 		return nil
 	}
@@ -136,7 +136,7 @@ func (r *retiredStore) checkWhole() error {
 	return err
 }
 
-// mayHaveHoles is for an index of a backup or of an earlier release, which has no entry in the HoleRecord.
+// mayHaveHoles is for an index of a backup or of an earlier release, which has no entry in the Record.
 func (r *retiredStore) mayHaveHoles(tables layout.Directory) bool {
 	names, err := tables.List()
 	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
@@ -164,7 +164,7 @@ func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirm
 		isLogConfirmed = isLogConfirmed && file.isSafe
 	}
 	// Only the index of this generation has an entry.
-	if entry, isKnown := r.set.holes.findEntry(r.generation); isKnown && !r.isLeftover && len(r.indexes) == 1 && !r.isIndexSafe {
+	if entry := r.set.record.getEntry(r.generation); entry.hasHeads && !r.isLeftover && len(r.indexes) == 1 && !r.isIndexSafe {
 		r.isIndexSafe = areConfirmed(entry.heads) && isLogConfirmed && !r.hasUnlistedFiles
 	}
 	return unconfirmed
@@ -220,7 +220,7 @@ func (r *retiredStore) removeSafeFiles() (err error) {
 		return err
 	}
 	if r.entries = nil; !r.isLeftover {
-		r.set.holes.removeEntry(r.generation)
+		r.set.record.removeEntry(r.generation)
 		r.set.logger.Info("the content of a retired store is safe, and its files are removed", "directory", r.directory.Path)
 	}
 	return nil
