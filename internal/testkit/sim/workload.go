@@ -144,7 +144,7 @@ func (s *scenario) injectBlocks(n *node, builder *pack.Builder) {
 		if err == nil {
 			_, err = p.store.Ingest(built, nil, s.getTime())
 		}
-		s.logf("%s: gets %d foreign blocks: %v", n.name, builder.Len(), errors.Join(err, p.store.Sync()))
+		s.logf("%s: gets foreign blocks: %v", n.name, errors.Join(err, p.store.Sync()))
 	})
 }
 
