@@ -28,7 +28,7 @@ func (s *Store) VerifyCount(entry OutboxEntry, remote ContextEntry, byRelay bool
 	}
 	if remote.Count < last.Dot.Sequence {
 		position, found, err := s.findLastBlockByHash(remote)
-		if found {
+		if found && position < entry.Positions.End { // A later block is a clone's.
 			return entry.Confirm(frontier.Confirmation{Count: remote.Count, End: position + 1}, byRelay), nil
 		}
 		// After a salvage, a state merge may have stood in for the counted block.
