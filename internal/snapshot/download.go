@@ -67,7 +67,9 @@ type progress struct {
 	VerifiedThrough []byte
 	IsVerified      bool
 	VerifiedEnd     uint64
-	ReceivedBytes   int64
+	// HasVerifiedEarlierTarget says that it has passed some of those keys with another target.
+	HasVerifiedEarlierTarget bool
+	ReceivedBytes            int64
 	// LastNumber numbers passes and files.
 	LastNumber int
 	// SenderName is the peer with which the download continues after a restart, or empty.
@@ -277,7 +279,7 @@ func (d *Download) setTarget(target *Target) error {
 		return err
 	}
 	d.discardInstallation()
-	p.HasEarlierTargets = p.HasEarlierTargets || d.hasKeys()
+	p.HasEarlierTargets, p.HasVerifiedEarlierTarget = p.HasEarlierTargets || d.hasKeys(), p.IsVerified || len(p.VerifiedThrough) > 0
 	next := &pass{Number: d.allocateNumber(), Target: *target, Contains: make(map[int]bool), ContextFile: d.allocateNumber(), BaseEnd: d.destination.View().End}
 	if next.HasWholeContext = p.IsBaseUnsure; len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
 		next.BaseEnd, next.Base = d.getPass().BaseEnd, d.getPass().Base
@@ -307,7 +309,9 @@ func (d *Download) setTarget(target *Target) error {
 func (d *Download) comparePurges(target *Target) error {
 	p := &d.progress
 	hasCollected, err := d.destination.CoversDots(target.Purges.Collected...)
-	if err != nil || !p.OmitsMarkers && (!target.Purges.Exist() || hasCollected && d.destination.View().End > 0) {
+	// The markers of a purge that only a false count covers are taken to be in the base.
+	hasSkipped, skipError := d.destination.HasSkippedPurge(target.Purges.Claims)
+	if err = errors.Join(err, skipError); err != nil || !p.OmitsMarkers && (!target.Purges.Exist() || hasCollected && !hasSkipped && d.destination.View().End > 0) {
 		return err
 	}
 	if hasOtherPurges := !slices.Equal(target.Purges.Claims.ListDots(), d.GetTarget().Purges.Claims.ListDots()); hasOtherPurges || !p.OmitsMarkers {

@@ -35,6 +35,8 @@ type replica struct {
 	t    testing.TB
 	name string
 	fs   *vfs.MemFS
+	// omitsDots applies to listVersions. A carrier and its original bring one version under different dots.
+	omitsDots bool
 }
 
 func openReplica(t testing.TB, name string, fs *vfs.MemFS) *replica {
@@ -47,7 +49,7 @@ func openReplicaThrough(t testing.TB, name string, fs *vfs.MemFS, wrapper vfs.FS
 	opened, err := store.Open(store.Options{FS: wrapper, Directory: "data", Manual: true, MemtableEntries: 400, ValueRunBytes: 8 << 10, DigestRangeKeys: testRangeKeys})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, opened.Close()) })
-	return &replica{opened, t, name, fs}
+	return &replica{Store: opened, t: t, name: name, fs: fs}
 }
 
 // openFounder returns a replica that has written the genesis block.
@@ -137,7 +139,9 @@ func (r *replica) listVersions() (lines []string) {
 		}
 		for _, entry := range slices.Backward(live) {
 			content, err := scanner.ReadContent(entry)
-			requireNoError(r.t, err)
+			if requireNoError(r.t, err); r.omitsDots {
+				entry.Dot = block.Dot{}
+			}
 			lines = append(lines, formatVersion(key, entry.Version, entry.Dot, entry.Deleted, content))
 		}
 	}

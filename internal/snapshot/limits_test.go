@@ -96,7 +96,7 @@ func openLargeReplica(t *testing.T, name string) *replica {
 	opened, err := store.Open(store.Options{FS: fs, Directory: "data", Manual: true})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, opened.Close()) })
-	return &replica{opened, t, name, fs}
+	return &replica{Store: opened, t: t, name: name, fs: fs}
 }
 
 func TestThousandsOfHeadsPassShortConnections(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -157,8 +158,9 @@ func newModel(t *testing.T, seed uint64, hasEdits bool) *model {
 		hasLegacy: seed&9 == 1, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0 || hasEdits, hasEdits: hasEdits,
 		hasInflation: seed&9 == 9, hasPurges: seed%3 != 0,
 	}
+	m.omitsDots = m.hasLegacy
 	for index := range 3 + random.IntN(2) {
-		m.members = append(m.members, &member{replica: &replica{t: t, name: fmt.Sprint("replica-", index)}})
+		m.members = append(m.members, &member{replica: &replica{t: t, name: fmt.Sprint("replica-", index), omitsDots: m.omitsDots}})
 		m.restart(m.members[index], makeEmptyImage())
 	}
 	founder := m.members[0]
@@ -414,7 +416,7 @@ func (m *model) purge(r *member) {
 	operations, _, err := r.FindPurges(nil, m.random.Uint64N(4*r.View().End+1))
 	if requireNoError(m.t, err); len(operations) > 0 {
 		m.logf("%s purges %d keys", r.name, len(operations))
-		m.writeLocally(r, &store.Write{Author: r.name, Now: time.UnixMilli(1 + m.random.Int64N(1000)), Operations: operations})
+		m.writeLocally(r, &store.Write{Author: r.name, Now: time.UnixMilli(1 + m.random.Int64N(1000)), Operations: operations, PurgeSigner: purgeprooftest.Signer{IsRelay: true}})
 	}
 }
 
@@ -451,7 +453,7 @@ func (m *model) converge() {
 			m.sync(m.members[index], m.members[index-1])
 			m.sync(m.members[index-1], m.members[index])
 		}
-		if m.describeViews() == before {
+		if m.describeViews() == before && !m.collectSkippedMarkers() {
 			m.checkFinalState(shown)
 			return
 		}
@@ -461,6 +463,22 @@ func (m *model) converge() {
 		}
 	}
 	m.t.Fatal("the replicas do not stop merging states")
+}
+
+// collectSkippedMarkers lets the retention of all markers pass, and reports whether there were any. A replica that has skipped
+// one purge by a false count and has merged a later one takes no marker of the first, so its peers differ from it until then.
+func (m *model) collectSkippedMarkers() (hasCollected bool) {
+	if !m.hasFalseCounts() || !slices.ContainsFunc(m.members, func(r *member) bool { return !slices.Equal(r.listVersions(), m.members[0].listVersions()) }) {
+		return false
+	}
+	for _, r := range m.members {
+		if purges := r.View().Purges; purges.CollectedEnd < purges.MergedEnd {
+			m.logf("%s collects all markers", r.name)
+			r.collectAll()
+			hasCollected = true
+		}
+	}
+	return hasCollected
 }
 
 func (m *model) countSnapshots() (snapshotCount uint64) {

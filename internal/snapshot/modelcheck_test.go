@@ -22,6 +22,9 @@ func (m *model) check(r *member) {
 		r.merged = r.merged.unite(r.installing)
 	}
 	r.installing = nil
+	if heads := store.ListHashes(view.Heads); len(slices.Compact(slices.SortedFunc(slices.Values(heads), block.CompareHashes))) < len(heads) {
+		m.t.Fatalf("%s has a repeated head", r.name)
+	}
 	isExact := !m.hasFalseCounts() || len(view.Holes) == 0 && view.CorrectionCount == 0
 	if isExact {
 		m.checkHistory(r, merged)
@@ -55,7 +58,7 @@ func formatVersions(versions []oracleVersion, isSelected func(oracleVersion) boo
 		}
 	}
 	slices.Sort(lines)
-	return lines
+	return slices.Compact(lines)
 }
 
 func readWinners(t testing.TB, pin *store.Pin) map[string]block.Version {

@@ -178,6 +178,7 @@ func (m *model) runConnection(r *member, c *connection) error {
 		c.isExclusive = true
 		err = c.runSteps()
 	}
+	isVerified := c.download.IsVerified()
 	if err == nil {
 		r.installing = target
 		var result store.InstallResult
@@ -211,7 +212,6 @@ func (m *model) runConnection(r *member, c *connection) error {
 	if err != nil && !isExpected && (!r.transfer.hasFilledDisk || !errors.Is(err, syscall.ENOSPC)) {
 		m.t.Fatal(err)
 	}
-	isVerified := err == nil && c.download.progress.IsVerified
 	if err == nil || lacksContent {
 		requireNoError(m.t, c.download.Discard())
 		r.transfer = nil
@@ -219,7 +219,7 @@ func (m *model) runConnection(r *member, c *connection) error {
 		clear(r.transfer.received) // The last chunk may not have been stored.
 	}
 	m.check(r)
-	if isVerified {
+	if isVerified && err == nil {
 		m.requireWinners(r, readWinners(m.t, c.pin))
 	}
 	if err == nil && !m.hasFalseCounts() && !r.merged.includes(target) {

@@ -58,6 +58,8 @@ type oracle struct {
 	t      testing.TB
 	blocks []*oracleBlock
 	byHash map[block.Hash]*oracleBlock
+	// omitsDots is as in replica.
+	omitsDots bool
 }
 
 func listLinks(blocks []*oracleBlock) (links []block.Link) {
@@ -158,11 +160,12 @@ type oracleVersion struct {
 	versionID
 	origin    *oracleBlock
 	operation *block.Operation
+	dot       block.Dot
 	isLive    bool
 }
 
 func (v *oracleVersion) format() string {
-	return formatVersion(v.operation.Key, v.version, v.origin.Dot, v.operation.Deleted, store.Content{Author: v.origin.Author, Value: v.operation.Value})
+	return formatVersion(v.operation.Key, v.version, v.dot, v.operation.Deleted, store.Content{Author: v.origin.Author, Value: v.operation.Value})
 }
 
 // listVersions returns every version that history has written, live or not.
@@ -179,6 +182,9 @@ func (o *oracle) listVersions(history *blockSet) (versions []oracleVersion) {
 	}
 	for i := range versions {
 		versions[i].isLive = !isSuperseded[versions[i].versionID] && !versions[i].operation.Purged
+		if !o.omitsDots {
+			versions[i].dot = versions[i].origin.Dot
+		}
 	}
 	return versions
 }

@@ -75,12 +75,13 @@ func (d *Download) needsVerification() bool {
 
 // IsVerified reports whether a complete download has every key in which its target differs from this replica, before Install.
 func (d *Download) IsVerified() bool {
-	return d.progress.IsVerified || d.destination.View().End == 0 && !d.progress.HasEarlierTargets
+	p := &d.progress
+	return p.IsVerified && !p.HasVerifiedEarlierTarget || d.destination.View().End == 0 && !p.HasEarlierTargets
 }
 
 func (d *Download) restartVerification() {
 	p := &d.progress
-	p.IsVerified, p.VerifiedThrough, p.VerifiedEnd = false, nil, d.destination.View().End
+	p.IsVerified, p.HasVerifiedEarlierTarget, p.VerifiedThrough, p.VerifiedEnd = false, false, nil, d.destination.View().End
 	d.verifier, d.isSaved = nil, false
 }
 

@@ -36,6 +36,19 @@ type classification struct {
 	childless []bool
 	// allMerged holds while every entry so far is merged or will be.
 	allMerged bool
+	// counts has the context's count of each of writers.
+	writers block.WriterIndex
+	counts []uint64
+}
+
+func (c *classification) findCount(s *Store, writer block.Writer) (uint64, error) {
+	index, isNew := c.writers.Add(writer)
+	if !isNew {
+		return c.counts[index], nil
+	}
+	entry, err := s.state.FindLatestEntry(writer)
+	c.counts = append(c.counts, entry.Count)
+	return entry.Count, err
 }
 
 // Ingest stores the new blocks of p in one commit: it merges those whose parents
@@ -213,6 +226,20 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		}
 		if err != nil {
 			return err
+		}
+	}
+	// A block can merge without an ancestor that a count covers. It then precedes that ancestor, so its parents prove nothing.
+	if state == stateAbsent && len(s.frontier.Holes) > 0 && (isNew || minPosition > 0) && !ref.Dot.IsLegacy() {
+		count, err := classes.findCount(s, ref.Dot.Writer)
+		isMerged := false
+		if err == nil && count >= ref.Dot.Sequence {
+			classes.positions[tableIndex], isMerged, err = s.findMerged(ref, 0)
+		}
+		if err != nil {
+			return err
+		}
+		if isMerged {
+			state = stateMerged
 		}
 	}
 	switch {

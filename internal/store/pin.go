@@ -32,11 +32,11 @@ func (s *Store) NewPin() (*Pin, error) {
 	return &Pin{pin, view, s}, nil
 }
 
-// Contains reports whether a block is part of the pinned history. The zero dot always is, unless its hash is known and later.
+// Contains reports whether a block is part of the pinned history. A hole covers the zero dot, unless its hash is known and later.
 func (p *Pin) Contains(ref block.Ref) (bool, error) {
-	position, found, err := p.store.findMerged(ref, 0)
+	position, found, err := p.store.findCovered(ref, 0)
 	switch {
-	case err != nil || !found && !ref.Dot.IsLegacy() || position >= p.View.End:
+	case err != nil || !found || position >= p.View.End:
 		return false, err
 	case position != unknownPosition || ref.Dot.IsLegacy():
 		return true, nil

@@ -99,18 +99,31 @@ func (s *Store) CoversDots(dots ...block.Dot) (bool, error) {
 	return true, nil
 }
 
-// SelectNewClaims returns those of a peer's claims that the context does not count. Only they can remove a version here.
+// SelectNewClaims returns those of a peer's claims that this store has not merged. Only they can remove a version here.
+// A count alone covers only a claim without a signature, since it may be that of a clone.
 func (s *Store) SelectNewClaims(claims purgeproof.Claims) (selected purgeproof.Claims, err error) {
 	for _, claim := range claims {
 		isCounted, err := s.CoversDots(claim.Dot)
 		if err != nil {
 			return nil, err
 		}
-		if !isCounted {
+		if !isCounted || len(claim.Signature) > 0 && !s.GetLatestView().Purges.Claims.Includes(claim) {
 			selected = append(selected, claim)
 		}
 	}
 	return selected, nil
+}
+
+// HasSkippedPurge reports whether the context counts a purge among a peer's claims that this store has not merged.
+func (s *Store) HasSkippedPurge(claims purgeproof.Claims) (bool, error) {
+	claims, err := s.SelectNewClaims(claims)
+	for i := 0; i < len(claims) && err == nil; i++ {
+		var isCounted bool
+		if isCounted, err = s.CoversDot(claims[i].Dot); isCounted {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // comparePurges finds out, for each side of the join, whether the other one lacks a purge whose marker it does not have.
