@@ -140,6 +140,9 @@ func (s *Store) CarryOrphans(isAncestorLost bool) error {
 	if err != nil {
 		return err
 	}
+	if err := s.carryBranchedWriters(unmerged); err != nil {
+		return err
+	}
 	if isAncestorLost && loss.ReissuedCount > 0 && s.hasUnmergedMissing() {
 		loss.LostCount = max(loss.LostCount, 1)
 	}

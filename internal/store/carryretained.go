@@ -67,8 +67,8 @@ func (s *Store) CarryDiscardedIndexes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(value) > 0 && value[0] == 1 {
-		s.retained.replaceHeads(ListRefs(s.View().Heads))
+	if len(value) > 0 {
+		s.retained.replaceHeads(ListRefs(s.View().Heads), value[0] == 1)
 	}
 	s.retained.isUncarried.Store(false)
 	return nil

@@ -37,6 +37,31 @@ func (s *Store) findCarriedWriter(writer block.Writer) (carriedWriter, bool) {
 func (s *Store) carryWriter(writer block.Writer, firstSequence uint64) error {
 	s.carryMutex.Lock()
 	defer s.carryMutex.Unlock()
+	return s.carryWriterLocked(writer, firstSequence)
+}
+
+// carryBranchedWriters carries each of entries whose stored blocks repeat a sequence number. After a salvage the outbox takes
+// a clone's blocks for its own, and a truncation may end the entry on that branch. The caller holds carryMutex.
+func (s *Store) carryBranchedWriters(entries []OutboxEntry) error {
+	for _, entry := range entries {
+		lastSequence, hasBranch := uint64(0), false
+		_, err := s.carryStoredBlocks(entry.Positions, func(dot block.Dot) bool {
+			if dot.Writer == entry.GetWriter() {
+				lastSequence, hasBranch = dot.Sequence, hasBranch || dot.Sequence <= lastSequence
+			}
+			return false
+		}, nil)
+		if hasBranch && err == nil {
+			err = s.carryWriterLocked(entry.GetWriter(), entry.Relay.Count+1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) carryWriterLocked(writer block.Writer, firstSequence uint64) error {
 	if carried, found := s.findCarriedWriter(writer); found && carried.firstSequence <= firstSequence {
 		return nil
 	}

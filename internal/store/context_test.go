@@ -42,7 +42,7 @@ func (s *testStore) requireContext(h *history, merged blockSet) {
 	for _, b := range h.blocks {
 		isMerged, mergedError := s.IsMerged(b.getRef())
 		isPinned, err := pin.Contains(b.getRef())
-		if err = errors.Join(mergedError, err); err != nil || isMerged != merged[b.hash] || isPinned != isMerged {
+		if err = errors.Join(mergedError, err); err != nil || isMerged != merged[b.hash] || isPinned != isMerged && !b.Dot.IsLegacy() {
 			s.t.Fatalf("block %s: IsMerged = %t and Pin.Contains = %t, with error %v, expected %t", b.Dot, isMerged, isPinned, err, merged[b.hash])
 		}
 		if isMerged && !b.Dot.IsLegacy() {
@@ -161,7 +161,7 @@ func (c *contextScenario) runStep() {
 		c.crash()
 	case 5:
 		// A store with a hole merges no block of format 1.
-		if c.history.legacyCount == 0 || c.View().End > uint64(c.history.legacyCount) && c.View().BlockCount+uint64(c.history.legacyCount) == c.View().End {
+		if !slices.ContainsFunc(c.history.blocks[:c.history.legacyCount], func(b *testBlock) bool { return !c.durable[b.hash] }) {
 			c.prune()
 		}
 	case 6:

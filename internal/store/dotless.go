@@ -15,12 +15,10 @@ import (
 // JoinDotlessHeads durably commits a join block above all heads if one of them has the zero dot. A replica with a hole merges
 // no such block, so its heads could never equal these.
 func (s *Store) JoinDotlessHeads() error {
-	return s.commitDurably(func() error {
-		if !slices.ContainsFunc(s.frontier.Heads, func(head Head) bool { return head.Dot.IsLegacy() }) {
-			return nil
-		}
-		return s.commitAboveHeads(&block.Block{})
-	})
+	if !slices.ContainsFunc(s.GetLatestView().Heads, func(head Head) bool { return head.Dot.IsLegacy() }) {
+		return nil
+	}
+	return s.commitDurably(func() error { return s.commitAboveHeads(&block.Block{}) })
 }
 
 // MayLackDotlessVersions reports whether the state needs a verification with a relay, since a hole covers blocks with the zero dot that it may lack.

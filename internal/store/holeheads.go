@@ -20,8 +20,12 @@ import (
 // An index has the only local copy of the effects of the blocks in holes. layout.HoleHeadsFileName tells so without opening the index, and names
 // the blocks that a peer must have before the index may be removed. If the file is empty or damaged, those blocks are unknown.
 
-func encodeHoleHeads(history History) []byte {
+// With hasDotless, the heads include the zero one, which no peer confirms. A peer may count the others and lack versions with the zero dot.
+func encodeHoleHeads(history History, hasDotless bool) []byte {
 	all := Prefix{End: history.Horizon.End}
+	if hasDotless {
+		all.Heads = []Head{{}}
+	}
 	for _, hole := range history.Holes {
 		all.Heads = append(all.Heads, hole.Heads...)
 	}
@@ -39,7 +43,7 @@ func (s *Store) saveHoleHeads(history History) error {
 	if len(history.Holes) == 0 {
 		return nil
 	}
-	fileSystem, content := s.options.FS, encodeHoleHeads(history)
+	fileSystem, content := s.options.FS, encodeHoleHeads(history, s.frontier.HasDotless)
 	if bytes.Equal(content, s.savedHoleHeads) {
 		return nil
 	}

@@ -35,12 +35,14 @@ type retainedIndexes struct {
 	isUncarried atomic.Bool
 }
 
-// replaceHeads makes every index wait for the confirmation of heads alone.
-func (r *retainedIndexes) replaceHeads(heads []block.Ref) {
+// replaceHeads makes each index wait for the confirmation of heads, which follow its carriers. Unless those are complete,
+// it still waits for its own heads, except the ones with the zero dot.
+func (r *retainedIndexes) replaceHeads(heads []block.Ref, isComplete bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, retained := range r.indexes {
-		retained.hasUnknownHeads, retained.unconfirmedHeads = false, slices.Clone(heads)
+		kept := slices.DeleteFunc(retained.unconfirmedHeads, func(head block.Ref) bool { return isComplete || head.Dot.IsLegacy() })
+		retained.hasUnknownHeads, retained.unconfirmedHeads = retained.hasUnknownHeads && !isComplete, append(kept, heads...)
 	}
 }
 
@@ -144,14 +146,13 @@ func (s *Store) ExplainFullDisk(err error) error {
 }
 
 // shouldRetainConfirmedIndex reports whether Rebuild keeps the index although peers have confirmed its holes: they may be discarding their own.
-// It does not if the rebuild needs the space, or if no peer could confirm a head again.
+// It does not if the rebuild needs the space, or if the heads are unknown.
 func (s *Store) shouldRetainConfirmedIndex() bool {
 	view := s.View()
 	if s.IsReleased(view.GetPrunedEnd()) {
 		return true // No hole has the released blocks, so no peer was asked for them.
 	}
-	heads, isValid := decodeHoleHeads(s.savedHoleHeads)
-	if !isValid || slices.ContainsFunc(heads, func(head block.Ref) bool { return head.Dot.IsLegacy() }) {
+	if _, isValid := decodeHoleHeads(s.savedHoleHeads); !isValid {
 		return false
 	}
 	logBytes, _ := s.measureLog() // The rebuild reports a failed listing.

@@ -112,8 +112,9 @@ func TestRestoredOutboxIsConfirmedWithoutAFork(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet := connectRestoredTablet(network).node
+	network.connect(network.nodes[2], network.nodes[0])
+	network.maintainFor(5 * time.Second)
 	network.converge(time.Minute, "key/4")
-	network.runFor(time.Second)
 	if tablet.countUnreplicated() > 0 {
 		t.Errorf("%d unreplicated writes, expected none", tablet.countUnreplicated())
 	}

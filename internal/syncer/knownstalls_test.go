@@ -153,28 +153,6 @@ func TestKnownFaultUnreachableBlockCostsTraffic(t *testing.T) {
 	expectFailure(t, waitingBytes <= idleBytes, fmt.Sprintf("a waiting link carries %d bytes a minute, and an idle one %d", waitingBytes, idleBytes))
 }
 
-// The tablet drops the peer's format 1 blocks, since they may be behind its legacy horizon. The relay sends them again.
-func TestKnownFaultUpgradeRepeatsFormat1Blocks(t *testing.T) {
-	t.Parallel()
-	const blockCount = 20
-	network := newTestNetwork(t)
-	relay, peer := network.addNode("relay", true), network.addNode("peer", false)
-	relay.writeLegacy("shared", 10)
-	peer.copyLog(relay)
-	relay.writeLegacy("later", 11)
-	tablet := network.addNodeFromState("tablet", relay)
-	for index := range uint64(blockCount) {
-		peer.writeLegacy(fmt.Sprint("key/", index), 12+index)
-	}
-	network.connect(peer, tablet)
-	network.maintainFor(5 * time.Second)
-	relay.copyLog(peer)
-	network.connect(tablet, relay)
-	network.maintainUntil(time.Minute, "the tablet has the peer's writes", func() bool { return tablet.hasKey(fmt.Sprint("key/", blockCount-1)) })
-	receivedCount := tablet.Counters().BlocksReceived
-	expectFailure(t, receivedCount <= blockCount, fmt.Sprintf("the tablet lacked %d blocks and has received %d", blockCount, receivedCount))
-}
-
 func TestNewTabletJoinsBesideAFullRecoveringRelay(t *testing.T) {
 	t.Parallel()
 	if !joinsBesideAFullRecoveringRelay(t, false) {

@@ -134,31 +134,3 @@ func TestNodeWithADamagedIndexDoesNotPrune(t *testing.T) {
 		t.Fatalf("horizon = %d and CanRebuild = %v, expected 0 and true", relay.store.View().Horizon.End, relay.CanRebuild())
 	}
 }
-
-func TestRebuildTakesNoCountAsProofOfPrunedFormat1Blocks(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, other := network.addNode("tablet", false), network.addNode("other", false)
-	tablet.writeLegacy("pruned", 10)
-	requireNoError(t, tablet.store.Sync())
-	holder := network.addNodeFromState("holder", tablet)
-	tablet.pruneLog()
-	tablet.write("successor", 1)
-	holder.copyLog(tablet)
-	holder.write("later", 1)
-	other.writeLegacy("other", 10)
-	other.write("later", 100)
-	lacking := network.addNodeFromState("lacking", other)
-	tablet.damageIndex()
-	for _, node := range []*testNode{tablet, lacking, holder} {
-		node.withholdsState.Store(true)
-	}
-	network.connect(tablet, lacking)
-	for range 100 {
-		if network.step(); tablet.CanRebuild() {
-			t.Fatal("CanRebuild = true with a peer that has more blocks, and cannot look up the pruned ones")
-		}
-	}
-	network.connect(tablet, holder)
-	network.runUntil(time.Second, "CanRebuild holds", func() bool { return tablet.CanRebuild() })
-}

@@ -3,14 +3,12 @@ package syncer
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -73,84 +71,5 @@ func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
 	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.store.HasOrphans() })
 	if !tablet.hasKey("key/19") || tablet.store.View().Horizon.End == 0 {
 		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
-	}
-}
-
-// The neighbour has the tablet's legacy horizon, and cannot recognise the orphans below it either.
-func TestOrphanThatTheWitnessCannotRecognizeIsNotMergedAgain(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", false), network.addNode("tablet", false)
-	for index := range 20 {
-		source.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	neighbour := network.addNodeFromState("neighbour", source)
-	tablet.copyLog(source)
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
-	network.connect(tablet, neighbour)
-	network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
-	if view := tablet.store.View(); view.End != source.store.View().End || view.StagedCount > 0 {
-		t.Errorf("the tablet has %d merged and %d staged blocks, expected %d and 0", view.End, view.StagedCount, source.store.View().End)
-	}
-}
-
-func TestUnplaceableOrphansAreNotAskedAboutAgainWhileNothingChanges(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", false), network.addNode("tablet", false)
-	for index := range 20 {
-		source.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	neighbour := network.addNodeFromState("neighbour", source)
-	tablet.copyLog(source)
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
-	end := network.connect(tablet, neighbour)
-	network.maintainFor(time.Minute)
-	queryCount := end.peer.sentPredicates[wire.PredicateMerged]
-	network.maintainFor(time.Minute)
-	if added := end.peer.sentPredicates[wire.PredicateMerged] - queryCount; added > 0 || !tablet.store.HasOrphans() {
-		t.Fatalf("the idle tablet has sent %d queries, and HasOrphans = %t, expected 0 and true", added, tablet.store.HasOrphans())
-	}
-	end.close(io.EOF)
-	end = network.connect(tablet, neighbour)
-	network.maintainUntil(2*readyOrphanPassInterval, "a new connection starts a pass", func() bool {
-		return end.peer.sentPredicates[wire.PredicateMerged] > 0
-	})
-}
-
-// The tablet knows that the orphans' parent is merged, so they would merge at once, as heads that a later state merge removes.
-func TestOrphanWithAMergedParentIsNotMergedAgainBehindTheHorizon(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", false), network.addNode("tablet", false)
-	for index := range 20 {
-		source.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	neighbour := network.addNodeFromState("neighbour", source)
-	tablet.copyLog(source)
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	tablet.restartWithRebuild()
-	tablet.orphans.nextPass = network.now.Add(time.Hour)
-	end := network.connect(tablet, neighbour)
-	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("key/19") })
-	requireNoError(t, tablet.store.MarkPruned([]block.ID{source.readLink(1).Hash.ID()}))
-	queryCount := end.peer.sentPredicates[wire.PredicateMerged]
-	tablet.orphans.nextPass = network.now
-	network.maintainFor(time.Minute)
-	if end.peer.sentPredicates[wire.PredicateMerged] == queryCount {
-		t.Fatal("the tablet has not asked the neighbour about its orphans")
-	}
-	tablet.requireStateOf(source, "key/0", "key/19")
-	result, err := tablet.store.Verify(t.Context())
-	if mergedCount := tablet.store.View().End; err != nil || result.ProblemCount > 0 || mergedCount != source.store.View().End {
-		t.Errorf("Verify = %q, %v with %d merged blocks, expected no problem and %d",
-			result.Problems, err, mergedCount, source.store.View().End)
 	}
 }

@@ -23,6 +23,12 @@ func (r *Replica) maintainRetainedIndexes(ctx context.Context, now time.Time) {
 	r.mutex.Lock()
 	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites && (r.orphans.isSettled || !r.store.HasOrphans())
 	r.mutex.Unlock()
+	// A hole drops the children of a head with the zero dot, so no merge would replace that head.
+	if hasCaughtUp && r.store.View().CoversZeroDot() {
+		if err := r.store.JoinDotlessHeads(); err != nil {
+			r.logger.Debug("cannot join the heads of format 1 yet", "error", err)
+		}
+	}
 	if hasCaughtUp && r.store.View().End > 0 {
 		if err := r.store.CarryDiscardedIndexes(ctx); err != nil {
 			r.logger.Debug("cannot carry the versions of a discarded index yet", "error", err)

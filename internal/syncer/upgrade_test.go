@@ -43,6 +43,9 @@ func (n *testNode) writeBlock(dot block.Dot, time uint64, keys ...string) {
 // writeLegacy is writeBlock for a block of format 1.
 func (n *testNode) writeLegacy(key string, time uint64) { n.writeBlock(block.Dot{}, time, key) }
 
+// joinLegacyHeads ends the format 1 history of a node, as its migration does.
+func (n *testNode) joinLegacyHeads() { requireNoError(n.network.t, n.store.JoinDotlessHeads()) }
+
 // requireVersionsOf requires the versions that other has of keys, which exist.
 func (n *testNode) requireVersionsOf(other *testNode, keys ...string) {
 	n.network.t.Helper()
@@ -76,16 +79,18 @@ func (n *testNetwork) addNodeFromStateWithRole(name string, isRelay bool, source
 	return tablet
 }
 
-// The tablet cannot say which of the relay's blocks it has. The relay derives that from the tablet's legacy horizon.
+// Each side has a format 1 version that the other lacks, and the tablet merges no such block.
 func TestRelayMergesTheStateOfATabletThatLacksFormat1Blocks(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
-	relay := network.addNode("relay", true)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	relay.writeLegacy("key", 10)
 	relay.writeLegacy("other", 10)
-	tablet := network.addNodeFromState("tablet", relay)
+	tablet.copyLog(relay)
 	relay.writeLegacy("later", 11)
 	tablet.writeLegacy("key", 12)
+	relay.joinLegacyHeads()
+	tablet.joinLegacyHeads()
 	tablet.pruneLog()
 	network.connect(tablet, relay)
 	network.maintainFor(time.Minute)
@@ -125,8 +130,10 @@ func TestStateMergeDoesNotReviveAVersionWhoseBlockIsKnown(t *testing.T) {
 	stale.copyLog(relay)
 	relay.writeLegacy("key", 11)
 	stale.writeLegacy("other", 12)
-	stale.pruneLog()
-	relay.pruneLog()
+	for _, node := range network.nodes {
+		node.joinLegacyHeads()
+		node.pruneLog()
+	}
 	stale.disableDownloads()
 	network.connect(stale, relay)
 	network.maintainUntil(time.Minute, "the relay has the state", func() bool { return relay.hasKey("other") })
@@ -136,8 +143,8 @@ func TestStateMergeDoesNotReviveAVersionWhoseBlockIsKnown(t *testing.T) {
 	}
 }
 
-// The parent of the branch is behind the tablet's legacy horizon, and the relay stores it only in the fill of a hole.
-func TestFilledFormat1ParentIsReportedAsBehindTheHorizon(t *testing.T) {
+// The parent of the branch is in the tablet's hole, and the relay stores it only in the fill of a hole.
+func TestBranchWithAFilledFormat1ParentMerges(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	source, author := network.addNode("source", false), network.addNode("author", false)
@@ -158,4 +165,69 @@ func TestFilledFormat1ParentIsReportedAsBehindTheHorizon(t *testing.T) {
 	end.close(errors.New("cut"))
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has the branch", func() bool { return tablet.hasKey("branch/0") })
+}
+
+// The neighbour has pruned the blocks, and has overwritten one of their keys.
+func TestFormat1OrphansReviveNoOverwrittenValue(t *testing.T) {
+	t.Parallel()
+	for _, overwrittenKey := range []string{"key/5", "key/19"} {
+		network := newTestNetwork(t)
+		neighbour, tablet := network.addNode("neighbour", false), network.addNode("tablet", false)
+		for index := range 20 {
+			neighbour.writeLegacy(fmt.Sprint("key/", index), 10)
+		}
+		tablet.copyLog(neighbour)
+		tablet.writeLegacy("unsent", 11)
+		tablet.damageLog(1)
+		neighbour.writeForeign(overwrittenKey)
+		neighbour.pruneLog()
+		tablet.author = "writer"
+		tablet.restartWithRebuild()
+		tablet.restartWithRebuild()
+		network.connect(tablet, neighbour)
+		tablet.waitUntilReady()
+		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+		network.converge(time.Minute, "unsent")
+		tablet.requireStateOf(neighbour, "key/0", "key/19", overwrittenKey)
+		result, err := tablet.store.Verify(t.Context())
+		if count := tablet.countVersions(overwrittenKey); err != nil || result.ProblemCount > 0 || count != 1 || tablet.store.View().StagedCount > 0 {
+			t.Errorf("Verify = %q, %v, key %q has %d versions and %d blocks are staged, expected no problem, 1 and 0",
+				result.Problems, err, overwrittenKey, count, tablet.store.View().StagedCount)
+		}
+	}
+}
+
+// The peer merges the successor of the pruned block without that block, and so confirms the heads of the tablet's hole.
+func TestRebuildKeepsAFormat1VersionThatThePeerLacks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, lacking := network.addNode("tablet", false), network.addNode("lacking", false)
+	tablet.writeLegacy("pruned", 10)
+	tablet.joinLegacyHeads()
+	lacking.write("other", 1)
+	lacking.pruneLog()
+	lacking.copyLog(tablet)
+	tablet.pruneLog()
+	if lacking.hasKey("pruned") {
+		t.Fatal("the peer has merged a block of format 1, expected its hole to cover it")
+	}
+	tablet.restartWithRebuild()
+	network.connect(tablet, lacking)
+	network.maintainUntil(time.Minute, "the retained index is removed", func() bool { return len(tablet.store.ListUnconfirmedHeads()) == 0 })
+	network.converge(time.Minute, "pruned", "other/0")
+}
+
+// The tablet's hole covers the child of its head.
+func TestFormat1HeadInAHoleIsJoined(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeLegacy("parent", 10)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	relay.writeLegacy("child", 11)
+	relay.joinLegacyHeads()
+	network.connect(tablet, relay)
+	network.maintainFor(time.Minute)
+	tablet.requireStateOf(relay, "parent", "child")
 }

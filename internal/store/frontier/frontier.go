@@ -57,7 +57,7 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 		}
 	}
 	if record.Merged != nil {
-		if f.End == 0 && record.Merged.GetBlockLink(0).Dot.IsLegacy() {
+		if !f.HasDotless && !f.CoversZeroDot() && slices.ContainsFunc(record.Merged.Dots, block.Dot.IsLegacy) {
 			f.HasDotless, derived = true, append(derived, MakeDotlessMutation(true))
 		}
 		f.applyMerge(record.Merged, record.IsLocal)
