@@ -296,10 +296,10 @@ func (f *changeFeed) yieldCursor() error {
 	return nil
 }
 
-// makeChange omits the operations of a carrier whose versions this replica had before.
+// makeChange omits the operations of a carrier or its original whose versions this replica had before.
 func (f *changeFeed) makeChange(source *store.LogPack, index int) (change Change, err error) {
 	content, hash, isNew := &source.Blocks[index], &source.Hashes()[index], func(int) bool { return true }
-	if content.IsCarrier() {
+	if f.run.store.MayRepeatVersions(content) {
 		if err := f.node.useRun(f.run, func() (err error) {
 			isNew, err = f.run.store.ListNewOperations(source, index)
 			return err

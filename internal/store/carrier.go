@@ -18,44 +18,62 @@ type carriedVersion struct {
 	version block.Version
 }
 
-// addCarryOutcomes adds to record the outcome of each carried operation in it. The caller holds commitMutex.
+// addCarryOutcomes adds to record the outcome of each operation of its carriers, and of its originals that follow their carriers.
+// The caller holds commitMutex.
 func (s *Store) addCarryOutcomes(record *mergelog.Record) error {
 	merged := record.Merged
-	if !slices.ContainsFunc(merged.Blocks, func(content block.Block) bool { return content.IsCarrier() }) {
-		return nil
+	origins, err := s.state.ReadCarriedOrigins()
+	needsOutcomes := func(content block.Block) bool { return content.IsCarrier() || origins.Covers(content.Dot) }
+	if err != nil || !slices.ContainsFunc(merged.Blocks, needsOutcomes) {
+		return err
 	}
 	// pending has the versions that the earlier blocks of the record write or supersede.
-	pending := make(map[carriedVersion]state.CarryOutcome)
+	pending, hasNewOrigin := make(map[carriedVersion]state.CarryOutcome), false
 	for index := range merged.Blocks {
-		content := &merged.Blocks[index]
+		content, hash := &merged.Blocks[index], &merged.Hashes()[index]
+		isBlind := !needsOutcomes(*content) || defect.IsEnabled(defect.BlindCarrier)
 		var outcomes state.CarryOutcomes
 		for i, operation := range content.Operations {
-			written := carriedVersion{string(operation.Key), content.GetVersion(i, &merged.Hashes()[index])}
+			written := carriedVersion{string(operation.Key), content.GetVersion(i, hash)}
 			outcome, isPending := pending[written]
-			if content.IsCarrier() && !isPending {
-				var err error
-				if outcome, _, err = s.findCarryOutcome(content, i); err != nil {
+			if isBlind || operation.Purged {
+				outcome = state.OutcomeAdded
+			} else if !isPending {
+				if outcome, _, err = s.findCarryOutcome(content, hash, i); err != nil {
 					return err
 				}
-			}
-			if defect.IsEnabled(defect.BlindCarrier) {
-				outcome = state.OutcomeAdded
 			}
 			outcomes, pending[written] = append(outcomes, byte(outcome)), max(outcome, state.OutcomeRepeated)
 			for _, version := range operation.Supersedes {
 				pending[carriedVersion{written.key, version}] = state.OutcomeObsolete
 			}
 		}
-		if content.IsCarrier() {
-			record.Mutations = outcomes.AppendMutations(record.Mutations, content, merged.First+uint64(index))
+		record.Mutations = outcomes.AppendMutations(record.Mutations, content, merged.First+uint64(index))
+		if content.IsCarrier() && !origins.Covers(content.Origin.Dot) {
+			counted, err := s.FindContextEntry(content.Origin.Dot.Writer)
+			if err != nil {
+				return err
+			}
+			if counted.Count < content.Origin.Dot.Sequence || slices.Contains(outcomes, byte(state.OutcomeAdded)) {
+				origins, hasNewOrigin = origins.Add(content.Origin.Dot), true
+			}
 		}
+	}
+	if hasNewOrigin {
+		record.Mutations = append(record.Mutations, origins.MakeMutation())
 	}
 	return nil
 }
 
-// findCarryOutcome returns the outcome of operation index of carrier after the latest commit, and the live versions of its key.
-func (s *Store) findCarryOutcome(carrier *block.Block, index int) (outcome state.CarryOutcome, live []Entry, err error) {
-	key, version := carrier.Operations[index].Key, carrier.GetVersion(index, nil)
+// findCarryOutcome returns the outcome of operation index of content after the latest commit, and the live versions of its key.
+// A carrier needs no hash.
+func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int) (outcome state.CarryOutcome, live []Entry, err error) {
+	key, version := content.Operations[index].Key, content.GetVersion(index, hash)
+	// An original is obsolete by its name alone, since a count of its dot stands for another block.
+	var origin block.Dot
+	if content.IsCarrier() {
+		origin = content.Origin.Dot
+	}
 	if live, err = s.state.FindCommittedVersions(key); err != nil {
 		return 0, nil, err
 	}
@@ -65,7 +83,7 @@ func (s *Store) findCarryOutcome(carrier *block.Block, index int) (outcome state
 	// A version that a carrier has added and that is not live is superseded, also if its name is forgotten.
 	_, isSuperseded, err := s.state.FindCarrierPosition(key, version)
 	if !isSuperseded && err == nil {
-		isSuperseded, err = s.IsSuperseded(key, version, carrier.Origin.Dot)
+		isSuperseded, err = s.IsSuperseded(key, version, origin)
 	}
 	if isSuperseded {
 		outcome = state.OutcomeObsolete
@@ -76,7 +94,7 @@ func (s *Store) findCarryOutcome(carrier *block.Block, index int) (outcome state
 // changesState reports whether a merge of carrier would add or remove a version. The caller holds commitMutex.
 func (s *Store) changesState(carrier *block.Block) (bool, error) {
 	for i, operation := range carrier.Operations {
-		outcome, live, err := s.findCarryOutcome(carrier, i)
+		outcome, live, err := s.findCarryOutcome(carrier, nil, i)
 		isSuperseded := func(entry Entry) bool { return slices.Contains(operation.Supersedes, entry.Version) }
 		if err != nil || outcome == state.OutcomeAdded || slices.ContainsFunc(live, isSuperseded) {
 			return err == nil, err
@@ -130,6 +148,9 @@ func (s *Store) commitAboveHeads(contents ...*block.Block) error {
 	}
 	return group.flush()
 }
+
+// MayRepeatVersions is false if ListNewOperations would select every operation of content. It does no I/O.
+func (s *Store) MayRepeatVersions(content *block.Block) bool { return s.state.MayHaveOutcomes(content) }
 
 // ListNewOperations returns, for each operation of block index of source, whether this replica has first learnt
 // of its version from that block. That is false for a carried version that was live or superseded already.

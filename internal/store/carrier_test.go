@@ -55,6 +55,36 @@ func TestCarriersGiveTheStateOfTheirOriginals(t *testing.T) {
 	})
 }
 
+// The carriers of later writes have superseded some of the versions when the originals arrive.
+func TestOriginalsAfterTheirCarriersReviveNothing(t *testing.T) {
+	runSeeds(t, 32, func(t *testing.T, random *rand.Rand) {
+		h := generateHistory(t, random, 120)
+		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 50+random.IntN(2000)))
+		s.deliver(h.blocks[:1], 1)
+		carriedCount := 1 + random.IntN(len(h.blocks))
+		s.carryBlocks(h.blocks[:carriedCount]...)
+		for end := 1; end < len(h.blocks); {
+			switch random.IntN(4) {
+			case 0:
+				s.reopen()
+			case 1:
+				requireNoError(t, s.flushToIndex())
+			}
+			first := end
+			end = min(len(h.blocks), first+1+random.IntN(30))
+			s.deliver(h.blocks[first:end], 10)
+			s.settle()
+			s.requireState(h.mergeBlocks(makeSet(h.blocks[:max(end, carriedCount)])))
+		}
+		s.requireVerified()
+		requireNoError(t, s.flushToIndex())
+		s.pruneAll()
+		if valueCount, versionCount := s.countIndexKeys('v'), s.countIndexKeys('s'); valueCount != versionCount {
+			t.Errorf("the index has %d values for %d live versions", valueCount, versionCount)
+		}
+	})
+}
+
 func (s *testStore) countIndexKeys(prefix byte) (count int) {
 	s.t.Helper()
 	requireNoError(s.t, s.index.Visit([]byte{prefix}, func(_, _ []byte) error {

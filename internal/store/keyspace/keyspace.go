@@ -48,6 +48,7 @@ const (
 	FilledBucket   = 'n'                   // + position in a fill / 256: the ranges of the packs there
 	CarryOutcomes  = "oa"                  // + position of a carrier: what its merge did with each version
 	CarriedVersion = "ob"                  // + version + hash of the key: the position of the carrier that added it
+	CarriedOrigins = "oc"                  // the dots of originals that may merge after their carriers
 	Location       = 'p'                   // + last position of a pack: location
 	State          = index.VersionedPrefix // + key + version: Entry
 	Names          = 't'                   // + key + name of a superseded version, or floor

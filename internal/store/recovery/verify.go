@@ -162,9 +162,6 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 			if content.IsCarrier() {
 				written.Origin = content.Origin.Dot
 			}
-			if content.IsCarrier() {
-				written.Origin = content.Origin.Dot
-			}
 			if err := v.checkOperation(content, written); err != nil {
 				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
 			}
@@ -245,7 +242,10 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 	isAbsent := len(live) == 0 || live[0].Version.Compare(written.Version) < 0 && live[0].Version.Time != block.MaxTime
 	// The marker that made a carried version obsolete may have been collected before the carrier merged.
 	if isAbsent && !content.IsCarrier() && !v.source.IsCollected(written.Position) {
-		return errors.New("the state has neither this version nor a later version or marker")
+		outcomes, err := v.source.State.ReadCarryOutcomes(content, written.Position)
+		if err != nil || outcomes.Get(int(written.Operation)) != state.OutcomeObsolete {
+			return cmp.Or(err, errors.New("the state has neither this version nor a later version or marker"))
+		}
 	}
 	for _, entry := range live {
 		// A version that arrives after its name is live until the next digest scan.

@@ -3,6 +3,8 @@ package state
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -26,7 +28,7 @@ const (
 	OutcomeObsolete
 )
 
-// CarryOutcomes has the CarryOutcome of each operation of a block. It is empty for a block that is no carrier.
+// CarryOutcomes has the CarryOutcome of each operation of a carrier, or of an original that has merged after one. It is empty if all are OutcomeAdded.
 type CarryOutcomes []byte
 
 // Get returns the outcome of operation index.
@@ -47,11 +49,11 @@ func makeCarriedVersionKey(key []byte, version block.Version) string {
 	return string(binary.BigEndian.AppendUint64(version.Append([]byte(keyspace.CarriedVersion)), xxhash.Sum64(key)))
 }
 
-// AppendMutations appends the mutations that store o, the outcomes of carrier at position.
-func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, carrier *block.Block, position uint64) []mergelog.Mutation {
-	for i := range carrier.Operations {
-		if o.Get(i) == OutcomeAdded {
-			key := makeCarriedVersionKey(carrier.Operations[i].Key, carrier.GetVersion(i, nil))
+// AppendMutations appends the mutations that store o, the outcomes of content at position.
+func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, content *block.Block, position uint64) []mergelog.Mutation {
+	for i := range content.Operations {
+		if content.IsCarrier() && o.Get(i) == OutcomeAdded {
+			key := makeCarriedVersionKey(content.Operations[i].Key, content.GetVersion(i, nil))
 			mutations = append(mutations, mergelog.Mutation{Key: key, Value: codec.AppendUints(nil, position)})
 		}
 	}
@@ -63,10 +65,75 @@ func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, carrier *b
 
 // ReadCarryOutcomes returns the outcomes of content, the block at position.
 func (d *DB) ReadCarryOutcomes(content *block.Block, position uint64) (CarryOutcomes, error) {
-	if !content.IsCarrier() {
-		return nil, nil
+	origins, err := d.ReadCarriedOrigins()
+	if err != nil || !content.IsCarrier() && !origins.Covers(content.Dot) {
+		return nil, err
 	}
 	return d.GetLatest(MakeOutcomeKey(position))
+}
+
+// MayHaveOutcomes is false if ReadCarryOutcomes would return none. It does no I/O.
+func (d *DB) MayHaveOutcomes(content *block.Block) bool {
+	origins := d.originCache.origins.Load()
+	return content.IsCarrier() || origins == nil || origins.Covers(content.Dot)
+}
+
+// maxCarriedOrigins limits the size of the one index entry that has them all.
+const maxCarriedOrigins = 256
+
+// CarriedOrigins has, for each writer, the last dot of a block whose carrier has merged before it. The newest entry is last.
+// Only a block that they cover needs the lookups of a carrier. They are replaced, never modified.
+type CarriedOrigins []block.Dot
+
+// Covers reports whether a carrier of the block with dot may have merged.
+func (c CarriedOrigins) Covers(dot block.Dot) bool {
+	return slices.ContainsFunc(c, func(last block.Dot) bool { return last.Writer == dot.Writer && last.Sequence >= dot.Sequence })
+}
+
+// Add returns origins that cover dot, which c does not.
+func (c CarriedOrigins) Add(dot block.Dot) CarriedOrigins {
+	added := append(slices.DeleteFunc(slices.Clone(c), func(last block.Dot) bool { return last.Writer == dot.Writer }), dot)
+	return added[max(0, len(added)-maxCarriedOrigins):]
+}
+
+// MakeMutation returns the mutation that stores c.
+func (c CarriedOrigins) MakeMutation() mergelog.Mutation {
+	value := codec.AppendUints(nil, uint64(len(c)))
+	for _, dot := range c {
+		value = dot.Append(value)
+	}
+	return mergelog.Mutation{Key: keyspace.CarriedOrigins, Value: value}
+}
+
+// originCache has the decoded keyspace.CarriedOrigins. Its mutex precedes DB.mutex in the lock order.
+type originCache struct {
+	mutex   sync.Mutex
+	origins atomic.Pointer[CarriedOrigins]
+}
+
+func (c *originCache) invalidate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.origins.Store(nil)
+}
+
+// ReadCarriedOrigins returns those of the latest commit.
+func (d *DB) ReadCarriedOrigins() (origins CarriedOrigins, err error) {
+	if cached := d.originCache.origins.Load(); cached != nil {
+		return *cached, nil
+	}
+	d.originCache.mutex.Lock()
+	defer d.originCache.mutex.Unlock()
+	value, err := d.GetLatest(keyspace.CarriedOrigins)
+	if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(value)
+	for range reader.Count(reader.Len()) {
+		origins = append(origins, block.ReadDot(reader))
+	}
+	d.originCache.origins.Store(&origins)
+	return origins, nil
 }
 
 // FindCarrierPosition returns the log position of the carrier that has added a version of key. It may be in a hole, or not yet durable.

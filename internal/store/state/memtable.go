@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/causal"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -126,6 +127,8 @@ func (m *Memtable) applyMutation(key string, value []byte) {
 		m.context.put(causal.DecodeEntry(causal.ParseWriter([]byte(key)), value))
 		return
 	}
+	// An original that merges after its carrier has outcomes too.
+	m.state.hasCarrier = m.state.hasCarrier || strings.HasPrefix(key, keyspace.CarryOutcomes)
 	count := len(m.mutations)
 	m.mutations[key] = value
 	// An overwritten value is freed, unless it is large and so also costs replay time.
@@ -155,8 +158,10 @@ func (m *Memtable) applyMerge(merged *mergelog.Pack, at mergelog.Location) {
 		}
 		var outcomes CarryOutcomes
 		if content.IsCarrier() {
-			outcomes, m.state.hasCarrier = m.mutations[MakeOutcomeKey(merged.First+uint64(i))], true
-			m.origins[uint32(offset)] = content.Origin.Dot
+			m.origins[uint32(offset)], m.state.hasCarrier = content.Origin.Dot, true
+		}
+		if m.state.hasCarrier {
+			outcomes = m.mutations[MakeOutcomeKey(merged.First+uint64(i))]
 		}
 		for j := range content.Operations {
 			entry := memtableEntry{version: content.GetVersion(j, m.getHash(offset)), offset: uint32(offset), operation: uint16(j)}

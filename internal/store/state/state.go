@@ -8,10 +8,12 @@ package state
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/valuecache"
 )
@@ -44,10 +46,11 @@ type DB struct {
 	// logReadSlots is a semaphore of Options.LogReadCount. Its holder takes no read slot.
 	logReadSlots chan struct{}
 	// values.mutex precedes mutex in the lock order.
-	values     valueCopier
-	skipLists  [filterCount]skipList
-	skipSearch skipSearch
-	digests    atomic.Pointer[digestCache]
+	values      valueCopier
+	skipLists   [filterCount]skipList
+	skipSearch  skipSearch
+	originCache originCache
+	digests     atomic.Pointer[digestCache]
 
 	// mutex guards these fields and the content of active.
 	mutex sync.RWMutex
@@ -69,6 +72,7 @@ func New(indexDB *index.DB, log *mergelog.Reader, cache *valuecache.Cache, optio
 
 // Replace sets both memtables, and calls publish, which changes the visible end, before any reader sees them.
 func (d *DB) Replace(active, frozen *Memtable, publish func()) {
+	defer d.originCache.invalidate()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.active, d.frozen = active, frozen
@@ -88,6 +92,9 @@ func (d *DB) Reserve(merged *mergelog.Pack) {
 
 // Apply is Memtable.Apply for the active memtable.
 func (d *DB) Apply(record *mergelog.Record, at mergelog.Location, derived []mergelog.Mutation) {
+	if slices.ContainsFunc(record.Mutations, func(change mergelog.Mutation) bool { return change.Key == keyspace.CarriedOrigins }) {
+		defer d.originCache.invalidate()
+	}
 	d.values.pendingBytes.Add(int64(at.RawSize))
 	if record.Merged != nil {
 		d.values.deletions.addPack(record.Merged)

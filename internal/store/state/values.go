@@ -72,7 +72,7 @@ func (r *valueRun) getKey(index uint32) []byte {
 
 // addBlock leaves out the content of each operation that live, which may be nil, knows to be superseded.
 func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uint64, live *liveSet, outcomes CarryOutcomes) {
-	r.hasCarrier = r.hasCarrier || content.IsCarrier()
+	r.hasCarrier = r.hasCarrier || content.IsCarrier() || len(outcomes) > 0
 	for i := range content.Operations {
 		operation, offset := &content.Operations[i], len(r.data)
 		r.data = append(r.data, operation.Key...)
