@@ -9,7 +9,7 @@ func (n *Node) AcknowledgeLoss() error {
 
 // DropStaged removes all blocks whose writes StagedWrites yields, and returns their number. A block that
 // a peer has merged is fetched again. This device's own writes among them are not lost: it first repeats them in carrier blocks,
-// which makes them visible.
+// which makes them visible. That needs free space of three times their size.
 func (n *Node) DropStaged(ctx context.Context) (droppedCount uint64, err error) {
 	err = n.useData(ctx, func() error {
 		droppedCount, err = n.store.DropStaged()

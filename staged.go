@@ -91,10 +91,14 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 			continue
 		}
 		var staged *pack.Pack
+		var first, last block.Version
 		packCursor := cursor
 		if err := s.node.useStore(func() (err error) {
 			if err = ctx.Err(); err == nil {
 				staged, err = s.readPack(&cursor)
+			}
+			if staged != nil && err == nil {
+				first, last, err = s.addWrites(staged)
 			}
 			return err
 		}); err != nil {
@@ -104,7 +108,6 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 			s.trimWindow()
 			return nil
 		}
-		first, last := s.addWrites(staged)
 		if s.spans[packCursor] = (stagedSpan{first, last, cursor}); s.windowBytes > 2*stagedWindowBytes {
 			s.trimWindow()
 		}
@@ -127,10 +130,15 @@ func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
 }
 
 // addWrites adds the writes of source that belong to the window, and returns the lowest and the highest version of all.
-func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) {
+// It omits those that a carrier has merged, since their import would overwrite later writes.
+func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version, err error) {
 	for i, hash := range source.Hashes() {
+		isUnknown, err := s.node.store.ListUnknownOperations(&source.Blocks[i], &hash)
+		if err != nil {
+			return first, last, err
+		}
 		for index, operation := range source.Blocks[i].Operations {
-			if operation.Purged {
+			if operation.Purged || !isUnknown[index] {
 				continue
 			}
 			version := source.Blocks[i].GetVersion(index, &hash)
@@ -147,7 +155,7 @@ func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) 
 			}
 		}
 	}
-	return first, last
+	return first, last, nil
 }
 
 // trimWindow sorts the window, and ends it with the version that reaches stagedWindowBytes.

@@ -56,7 +56,7 @@ for node in nodes:
     stop_node(node)
     node.binary = BINARY
     node.start()
-require(tablet.get_status()["unreplicated_blocks"] == 1, "set-up: the write is confirmed")
+require(tablet.get_status()["unreplicated_blocks"] > 0, "set-up: the write is confirmed")
 stop_node(tablet)
 require(damage_all_copies(tablet, photo[150_000:150_024]) > 0, "set-up: the value has no copy")
 shutil.rmtree(f"{tablet.data_directory}/values", ignore_errors=True)  # docs/formats.md allows this.

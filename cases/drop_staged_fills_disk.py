@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""A wiped tablet has 150 MiB of its own writes staged on a disk of 400 MiB. drop-staged must succeed, and the tablet must still accept writes.
+"""A wiped tablet has 150 MiB of its own writes staged on a disk of 400 MiB. Their carriers do not fit, so drop-staged must fail before it
+writes any. The tablet must keep those blocks, and must still accept writes.
 
-TEST_CONTROL=1 lets the relay write those blocks, so that the drop keeps none.
+TEST_CONTROL=1 lets the relay write those blocks, so that the drop succeeds.
 """
 import os, sys
 sys.dont_write_bytecode = True
@@ -33,4 +34,6 @@ for _ in range(40):
     refused_count += tablet.send("PUT", "/v1/kv/orders/1", b"done")[0] != 200
     time.sleep(0.5)
 log_message(describe_node(tablet), f"{shutil.disk_usage(tablet.data_directory).free >> 20} MiB free")
-finish_check([f"with {free_mib} MiB free, drop-staged returned {drop_status}, and {refused_count} of 40 later writes failed"] if drop_status != 200 or refused_count else [])
+actual = drop_status, tablet.get_status()["staged_blocks"], refused_count
+expected = (200, 0, 0) if author is relay else (507, 2400, 0)
+finish_check([] if actual == expected else [f"with {free_mib} MiB free, the drop's status, staged_blocks and the failed writes are {actual}, expected {expected}"])

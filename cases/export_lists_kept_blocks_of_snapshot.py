@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A wiped tablet has staged its own writes of the first release, and drop-staged keeps them. The relay, which has all history, later sends them
+"""A wiped tablet has staged its own writes of the first release, and drop-staged carries them. The relay, which has all history, later sends them
 inside a snapshot in which they are superseded. The export of staged writes must then be empty, since its import would overwrite newer values.
 
 TEST_CONTROL=1 leaves out the drop.
@@ -24,7 +24,7 @@ relay.binary = tablet.binary = BINARY
 relay.start()
 relay.set_faults(withhold=blocks[:1], mode="error")
 tablet.start()
-require(poll_until(lambda: tablet.get_status()["staged_blocks"] == 2, 60) is not None, "set-up: the tablet has not staged its writes")
+require(poll_until(lambda: tablet.get_status()["staged_blocks"] >= 2, 60) is not None, "set-up: the tablet has not staged its writes")
 link.set_enabled(False)
 tablet.call("POST", "/v1/force-ready")
 if not os.environ.get("TEST_CONTROL"):
@@ -39,7 +39,7 @@ require(poll_until(lambda: tablet.get_counter("snapshots_installed") and has_con
 if poll_until(lambda: not tablet.send("GET", "/v1/staged")[1], 15) is not None:
     finish_check([])
 exported = tablet.send("GET", "/v1/staged")[1]
-log_message(describe_node(tablet), f"inexact={tablet.get_status().get('inexact')}")
+log_message(describe_node(tablet))
 tablet.call("POST", "/v1/import", exported)
 wait_for_convergence([relay, tablet])
 finish_check([f"the export has {len(exported.splitlines())} merged writes, and after its import the relay has orders/2 = {relay.get('orders/2')[1]!r}, expected 'done'"])

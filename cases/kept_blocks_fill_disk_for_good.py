@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A wiped tablet has staged 100 MiB of its own overwrites, and its disk fills up while it is offline. The operator runs drop-staged, which keeps them.
+"""A wiped tablet has staged 100 MiB of its own overwrites, and its disk fills up while it is offline. The operator runs drop-staged, which has no space to carry them.
 The relay then returns with all blocks, so the tablet must free them and converge, as it does without the drop.
 
 TEST_CONTROL=1 leaves out the drop.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A wiped tablet has the only copy of own writes that drop-staged has kept. One bit flips in an earlier, unrelated record of its last log segment, which the relay sends again.
-The writes must still be exported, and status --until-current must not approve a wipe without them.
+"""A wiped tablet has the only copy of own writes that drop-staged has carried. One bit flips in an earlier, unrelated record of its last log segment, which the relay sends again.
+The writes must still be readable or exported, and status --until-current must not approve a wipe without them.
 
 TEST_CONTROL=1 leaves out the damage. TEST_STAGED=1 leaves out the drop, so the blocks are staged.
 """
@@ -37,9 +37,8 @@ wipe_node(relay)
 tablet.call("POST", "/v1/force-ready")
 if not os.environ.get("TEST_STAGED"):
     tablet.call("DELETE", "/v1/staged")
-require(list_exported_keys() == KEYS, "set-up: the writes are not exported before the damage")
+require(list_exported_keys() == KEYS or all(tablet.get(key)[0] == 200 for key in KEYS), "set-up: the writes are neither exported nor readable before the damage")
 stop_node(tablet)
-log_message("kept-copy/ exists before the damage:", os.path.isdir(f"{tablet.data_directory}/kept-copy"))
 if not os.environ.get("TEST_CONTROL"):
     require(damage_marker(tablet, marker) == 1, "set-up: the unrelated record is not in one log file")
 run_cli("restore", "--data", relay.data_directory, backup_path)
@@ -48,7 +47,7 @@ relay.start()
 tablet.start()
 require(poll_until(lambda: has_converged([relay, tablet]), 60) is not None, "set-up: the tablet has not caught up")
 result = subprocess.run([BINARY, "status", "--data", tablet.data_directory, "--until-current", "--timeout", "10s"], env=ENVIRONMENT, capture_output=True, text=True)
-log_message(describe_node(tablet), "kept-copy/ exists:", os.path.isdir(f"{tablet.data_directory}/kept-copy"))
+log_message(describe_node(tablet))
 exported_keys = list_exported_keys()
 finish_check([f"{key} is neither readable nor exported, lost_blocks is {tablet.get_status().get('lost_blocks', 0)}, and --until-current exits with {result.returncode}"
               for key in KEYS if key not in exported_keys and tablet.get(key)[0] != 200])

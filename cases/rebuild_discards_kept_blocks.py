@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A wiped tablet has the only copy of own writes that drop-staged has kept. One bit flips in an unrelated part of its index, which it rebuilds.
-The writes must still be exported.
+"""A wiped tablet has the only copy of own writes that drop-staged has carried. One bit flips in an unrelated part of its index, which it rebuilds.
+The writes must still be readable.
 
 TEST_CONTROL=1 leaves out the damage.
 """
@@ -9,10 +9,6 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 import namespace  # noqa: F401
 from faults import *
-
-
-def list_exported_keys() -> list[str]:
-    return [json.loads(line)["key"] for line in tablet.send("GET", "/v1/staged")[1].splitlines()]
 
 
 def flip_bit_in_index() -> None:
@@ -42,11 +38,10 @@ stop_node(tablet)
 if not os.environ.get("TEST_CONTROL"):
     flip_bit_in_index()
 tablet.start()
-require(list_exported_keys() == ["orders/1", "orders/2"] and not tablet.get_counter("index_rebuilds"), "set-up: the kept writes are not intact before the rebuild")
+require(not tablet.get_counter("index_rebuilds"), "set-up: the tablet has rebuilt its index at its start")
 tablet.send("POST", "/v1/verify")
 if not os.environ.get("TEST_CONTROL"):
     require(poll_until(lambda: tablet.get_counter("index_rebuilds") and tablet.send("GET", "/v1/kv/churn/000000")[0] == 200, 90) is not None, "set-up: the tablet has not rebuilt its index")
 log_message(describe_node(tablet))
-exported_keys = list_exported_keys()
-finish_check([f"{key} is neither readable nor exported, and lost_blocks is {tablet.get_status().get('lost_blocks', 0)}"
-              for key in ["orders/1", "orders/2"] if key not in exported_keys and tablet.get(key)[0] != 200])
+finish_check([f"{key} is not readable, and lost_blocks is {tablet.get_status().get('lost_blocks', 0)}"
+              for key in ["orders/1", "orders/2"] if tablet.get(key)[0] != 200])

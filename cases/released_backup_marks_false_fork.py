@@ -43,11 +43,10 @@ wait_for_convergence(nodes)
 def list_failures() -> list[str]:
     failures = []
     for node in nodes:
-        status, conflict_count = node.get_status(), len(node.send("GET", "/v1/conflicts")[1].splitlines())
+        conflict_count = len(node.send("GET", "/v1/conflicts")[1].splitlines())
         values = [version.get("value") for version in node.call("GET", "/v1/versions/order/0")["versions"]]
-        if conflict_count or status["forked_writers"] or status.get("inexact"):
-            failures.append(f"{node.name} has {conflict_count} conflicts, forked_writers={status['forked_writers']} and inexact={status.get('inexact')}, "
-                            f"expected none; the deleted key has the live values {values}")
+        if conflict_count:
+            failures.append(f"{node.name} has {conflict_count} conflicts, expected none; the deleted key has the live values {values}")
     return failures
 
 

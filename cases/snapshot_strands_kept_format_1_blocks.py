@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A wiped tablet has staged its own writes of the first release without their parent, and drop-staged keeps them. The relay, restored from
-a backup that ends at that parent, sends it inside a snapshot. The kept writes must then merge and reach the relay.
+"""A wiped tablet has staged its own writes of the first release without their parent, and drop-staged carries them. The relay, restored from
+a backup that ends at that parent, sends it inside a snapshot. Those writes must then reach the relay.
 
 TEST_CONTROL=1 leaves out the drop.
 """
@@ -29,7 +29,7 @@ relay.binary = tablet.binary = BINARY
 relay.start()
 relay.set_faults(withhold=[parent], mode="error")
 tablet.start()
-require(poll_until(lambda: tablet.get_status()["staged_blocks"] == 2, 60) is not None, "set-up: the tablet has not staged its writes")
+require(poll_until(lambda: tablet.get_status()["staged_blocks"] >= 2, 60) is not None, "set-up: the tablet has not staged its writes")
 link.set_enabled(False)
 wipe_node(relay)
 tablet.call("POST", "/v1/force-ready")

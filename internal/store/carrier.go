@@ -149,6 +149,23 @@ func (s *Store) commitAboveHeads(contents ...*block.Block) error {
 	return group.flush()
 }
 
+// ListUnknownOperations returns, for each operation of the unmerged block content, false if a carrier has merged its version.
+func (s *Store) ListUnknownOperations(content *block.Block, hash *block.Hash) (isUnknown []bool, err error) {
+	if !s.MayRepeatVersions(content) {
+		return slices.Repeat([]bool{true}, len(content.Operations)), nil
+	}
+	s.LockPositions()
+	defer s.UnlockPositions()
+	for i := range content.Operations {
+		outcome, _, err := s.findCarryOutcome(content, hash, i)
+		if err != nil {
+			return nil, err
+		}
+		isUnknown = append(isUnknown, outcome == state.OutcomeAdded)
+	}
+	return isUnknown, nil
+}
+
 // MayRepeatVersions is false if ListNewOperations would select every operation of content. It does no I/O.
 func (s *Store) MayRepeatVersions(content *block.Block) bool { return s.state.MayHaveOutcomes(content) }
 

@@ -7,7 +7,11 @@ import (
 
 // NeedsProofByHash reports whether a count above the last block of entry confirms nothing. Such a count may be a clone's
 // branch, even on a disk that is known to be restored, unless a peer has that block by hash or this store has merged its successor.
+// So may the heads, for blocks of format 1 that the migration has yet to carry.
 func (s *Store) NeedsProofByHash(entry OutboxEntry) bool {
+	if entry.GetWriter() == 0 && s.migration.isDue.Load() {
+		return true
+	}
 	counted, err := s.FindContextEntry(entry.GetWriter())
 	return err != nil || entry.GetWriter() != 0 && entry.Last.ID != block.ID{} && counted.Count <= entry.Last.Dot.Sequence
 }

@@ -26,13 +26,22 @@ type migrationState struct {
 	failure atomic.Pointer[error]
 }
 
-// GetMigrationError returns why the migration from an earlier format is unfinished, or nil. The store then serves reads and local writes,
-// and must not exchange blocks or state. Maintenance repeats the migration.
+// GetMigrationError returns why the migration from an earlier format is unfinished, or nil. The store then serves reads and local writes, and
+// exchanges blocks, so that a full tablet can upload and prune. It neither installs nor serves a state. Maintenance repeats the migration.
 func (s *Store) GetMigrationError() error {
 	if err := s.migration.failure.Load(); err != nil && s.migration.isDue.Load() {
 		return *err
 	}
 	return nil
+}
+
+// CheckStateIsMigrated fails while the state may lack names or have ambiguous dots. A damaged index must still pass its state on,
+// since the migration awaits its rebuild.
+func (s *Store) CheckStateIsMigrated() error {
+	if s.HasDamagedIndex() {
+		return nil
+	}
+	return s.GetMigrationError()
 }
 
 // migrate finishes the migration if it is due.
@@ -54,7 +63,7 @@ func (s *Store) migrate(ctx context.Context) error {
 		err = directory.OverwriteFormat(layout.MakeFormatText())
 	}
 	if err != nil {
-		err = fmt.Errorf("%w: the upgrade of the data directory is unfinished, so this node does not sync: %w", ErrStorage, err)
+		err = fmt.Errorf("%w: the upgrade of the data directory is unfinished, so this node exchanges no snapshots: %w", ErrStorage, err)
 		s.migration.failure.Store(&err)
 		s.background.requestMaintenance()
 		return err

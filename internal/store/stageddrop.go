@@ -29,24 +29,53 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	return droppedCount, nil
 }
 
-// carryAndDropStaging empties the staging area, after it has carried the result of isOwnWrite. With a discarded index
-// it carries the blocks of other devices too, which continue that index and may be the last copy. The caller holds commitMutex.
+// carrierSpaceFactor is the disk space of a carrier over its size: it is in the log, in a second copy and later in the index.
+const carrierSpaceFactor = 3
+
+// carryAndDropStaging empties the staging area, after it has committed the result of visitStagedCarriers.
+// It fails before any change if they do not fit. The caller holds commitMutex.
 func (s *Store) carryAndDropStaging() error {
+	var byteCount int64
+	err := s.visitStagedCarriers(func(carriers []*block.Block) error {
+		for _, carrier := range carriers {
+			if isNeeded, err := s.changesState(carrier); err != nil {
+				return err
+			} else if isNeeded {
+				byteCount += int64(carrier.Size())
+			}
+		}
+		return nil
+	})
+	if err == nil && byteCount > 0 {
+		err = s.requireSpace(carrierSpaceFactor*byteCount, SpaceExhausted)
+	}
+	if err == nil {
+		err = s.visitStagedCarriers(func(carriers []*block.Block) error {
+			_, err := s.carryUnmerged(carriers)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return s.dropStaging()
+}
+
+// visitStagedCarriers passes the carriers of the staged blocks for which isOwnWrite holds. With a discarded index
+// it includes the blocks of other devices, which continue that index and may be the last copy.
+func (s *Store) visitStagedCarriers(visit func([]*block.Block) error) error {
 	paths, listError := s.ListDiscardedIndexes()
 	for cursor := uint64(0); ; {
 		p, err := s.ReadStaged(&cursor)
-		if err != nil {
+		if p == nil || err != nil {
 			return err
-		}
-		if p == nil {
-			return s.dropStaging()
 		}
 		var lookupError error
 		carriers, err := p.ListCarriers(func(i int) bool {
 			return s.isOwnWrite(&p.Blocks[i], &lookupError) || (len(paths) > 0 || listError != nil) && !s.isOwn(&p.Blocks[i])
 		})
 		if err = errors.Join(err, lookupError); err == nil {
-			_, err = s.carryUnmerged(carriers)
+			err = visit(carriers)
 		}
 		if err != nil {
 			return err

@@ -397,10 +397,6 @@ func (r *Replica) getDataset() block.ID {
 
 func (s *Session) checkDataset() error {
 	r := s.replica
-	// The rebuild of a damaged index, which the migration then awaits, needs the answers of peers.
-	if err := r.store.GetMigrationError(); err != nil && !r.store.HasDamagedIndex() {
-		return err
-	}
 	switch dataset := r.getDataset(); {
 	case s.hello.Genesis == block.ID{} || s.hello.Genesis == dataset:
 	case r.store.View().End > 0:

@@ -90,9 +90,13 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 	switch request := s.takeSnapshotRequest(now).(type) {
 	case *wire.SnapshotOpen:
 		s.closeSnapshot(now)
-		err = s.startTarget(request)
+		if err = s.replica.store.CheckStateIsMigrated(); err == nil {
+			err = s.startTarget(request)
+		}
 	case *wire.SnapshotRequest:
-		err = s.startRequest(now, request)
+		if err = s.replica.store.CheckStateIsMigrated(); err == nil {
+			err = s.startRequest(now, request)
+		}
 	case *wire.SnapshotClose:
 		s.closeSnapshot(now)
 	default:

@@ -58,6 +58,9 @@ func (s *Session) getAnnouncedStateDigest(view *store.View) uint64 {
 
 // maintainStateDigest does one step of the scan, and reports whether there is more.
 func (r *Replica) maintainStateDigest(now time.Time) (more bool) {
+	if r.store.GetMigrationError() != nil {
+		return false
+	}
 	more, err := r.advanceStateDigest(now)
 	if err != nil {
 		r.digester.observedAt = now.Add(time.Minute)

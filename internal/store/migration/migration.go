@@ -20,7 +20,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// Store is an open store. Local writes and prunes may run beside a migration, and no peer is connected.
+// Store is an open store. Local writes, merges and prunes may run beside a migration that has failed before.
 type Store interface {
 	// GetFrontier returns a copy of the frontier of the latest commit.
 	GetFrontier() frontier.Frontier
