@@ -146,7 +146,7 @@ func TestUnreplicatedWritesOfVersion1GetASecondCopy(t *testing.T) {
 }
 
 func TestPrunedStoreMergesNoBlockOfVersion1Again(t *testing.T) {
-	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, _ replicaContent) {
 		s, source := openTestStore(t, makeTestOptions(loadDisk(), 1000)), openTestStore(t, makeTestOptions(loadDisk(), 1000))
 		requireNoError(t, s.Write(makePut("new", "value")))
 		s.pruneAll()

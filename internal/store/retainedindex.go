@@ -42,7 +42,7 @@ func (r *retainedIndexes) replaceHeads(heads []block.Ref, isComplete bool) {
 	defer r.mutex.Unlock()
 	for _, retained := range r.indexes {
 		kept := slices.DeleteFunc(retained.unconfirmedHeads, func(head block.Ref) bool { return isComplete || head.Dot.IsLegacy() })
-		retained.hasUnknownHeads, retained.unconfirmedHeads = retained.hasUnknownHeads && !isComplete, append(kept, heads...)
+		retained.hasUnknownHeads, retained.unconfirmedHeads = retained.hasUnknownHeads && !isComplete, slices.Concat(kept, heads)
 	}
 }
 
