@@ -74,6 +74,9 @@ func (f *changeFeed) removeStamps(ctx context.Context, operation *ChangeOperatio
 
 // readMerge returns nil unless the key is a document that differs from its winner. A write that is superseded leaves that to its successor.
 func (f *changeFeed) readMerge(ctx context.Context, changed changedDocument) (merge *ChangeOperation, err error) {
+	if f.merges.hasLoser(changed.key, changed.version) {
+		return nil, nil
+	}
 	key := []byte(changed.key)
 	needsMerge := func(live []store.Entry) bool {
 		isLive := len(live) > 1 && slices.Contains(listVersions(live), changed.version)
@@ -99,6 +102,7 @@ func (f *changeFeed) readMerge(ctx context.Context, changed changedDocument) (me
 			winnerVersion := record.Version
 			isMerged, err := mergeRecord(&record, new(document.Document), live, readContent)
 			if isMerged {
+				f.merges.addMerge(changed.key, live)
 				merge, f.hasStampedValues = &ChangeOperation{Key: record.Key, Value: record.Value, Version: winnerVersion, Supersedes: []Version{}}, true
 			}
 			return err

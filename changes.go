@@ -112,6 +112,7 @@ type changeFeed struct {
 	cursorTime time.Time
 	// hasStampedValues says that the feed has reported a patch.
 	hasStampedValues bool
+	merges           reportedMerges
 }
 
 func (f *changeFeed) resolveCursor(ctx context.Context) error {

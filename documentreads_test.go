@@ -9,6 +9,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
 // openEditingNodes returns two nodes that have the key "order", and exchange writes only through copyHistory.
@@ -157,5 +158,36 @@ func TestImportAppliesPatchesInOrder(t *testing.T) {
 		if !strings.HasSuffix(string(document.Value), `"a":1}`) {
 			t.Errorf("key %s lacks its patch", document.Key)
 		}
+	}
+}
+
+func TestBacklogOfConcurrentPatchesIsMergedOnce(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	events, err := node.Watch(t.Context(), dagkv.WatchOptions{Prefix: "order"})
+	requireNoError(t, err)
+	const versionCount = 20
+	for i := range versionCount {
+		// Each version loses to those before it.
+		conflicttest.ImportVersions(t, node, "order", uint64(1000-i), fmt.Appendf(nil, `{"m%d":1,"_dagkv":{"origin":1,"times":{"m%[1]d":2}}}`, i))
+	}
+	putValue(t, node, "order-end", "")
+	document, err := node.GetDocument(t.Context(), "order")
+	requireNoError(t, err)
+	var reported []string
+	for event, err := range events {
+		if requireNoError(t, err); event.Key != "order" {
+			break
+		}
+		reported = append(reported, string(event.Value))
+	}
+	changes, err := node.Changes(t.Context(), dagkv.ChangeOptions{})
+	requireNoError(t, err)
+	for change, err := range changes {
+		if requireNoError(t, err); change.Merged {
+			reported = append(reported, string(change.Operations[0].Value))
+		}
+	}
+	if len(document.Versions) != versionCount || !slices.Equal(reported, []string{string(document.Value), string(document.Value)}) {
+		t.Errorf("the watch and the feed have %q, expected the merge of %d versions once each", reported, len(document.Versions))
 	}
 }

@@ -126,6 +126,7 @@ type watcher struct {
 	sourceRange store.Range
 	// purgeSearchEnd is the position up to which cursor.purges is complete, if that is beyond the cursor.
 	purgeSearchEnd uint64
+	merges         reportedMerges
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
@@ -239,7 +240,7 @@ func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, e
 	err = w.node.readVersions(key, func(live []store.Entry) (err error) {
 		record = Record{}
 		isReported := w.isReported(operation, live, w.options.Conflicts)
-		if !isReported && (w.options.Raw || operation.Purged || !w.isReported(operation, live, true)) {
+		if !isReported && (w.options.Raw || !w.isReported(operation, live, true) || w.merges.hasLoser(string(key), Version(content.GetVersion(index, hash).String()))) {
 			return nil
 		}
 		readContent := func(entry store.Entry) (store.Content, error) {
@@ -254,7 +255,9 @@ func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, e
 			// The watch slot bounds these merges.
 			isMerged, err = mergeRecord(&record, new(document.Document), live, readContent)
 		}
-		if !isReported && !isMerged {
+		if isMerged {
+			w.merges.addMerge(record.Key, live)
+		} else if !isReported {
 			record = Record{} // A version that loses changes only a document.
 		}
 		return err

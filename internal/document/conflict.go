@@ -30,6 +30,7 @@ func (e *entry) getTotal() int64 {
 
 // CountConflicts returns the number of entries that are not part of the visible value.
 func (d *Document) CountConflicts() (count int) {
+	d.ensureResolved()
 	for _, member := range d.members.All() {
 		member.visitBranches(func(b *branch) {
 			for i := range b.entries {
@@ -45,6 +46,7 @@ func (d *Document) CountConflicts() (count int) {
 // ListConflicts returns the conflicts in the order of their paths and times. After maxBytes of them, one truncation stands for the rest.
 func (d *Document) ListConflicts(maxBytes int) (conflicts []Conflict, sizeBytes int) {
 	const conflictOverheadBytes = 128
+	d.ensureResolved()
 	isComplete := visitNodes(&d.members, nil, func(path []byte, n *node) bool {
 		for i := 0; n.branch != nil && i < len(n.branch.entries); i++ {
 			e := &n.branch.entries[i]

@@ -15,6 +15,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 )
 
 const (
@@ -62,6 +63,8 @@ type Document struct {
 	lastEdits []Dot
 	// hasStamps says that the parsed value has the member StampsName.
 	hasStamps bool
+	// isResolved says that the visible values and the conflicts follow from the entries. Merge leaves that to the next read.
+	isResolved bool
 }
 
 // Reset makes d the empty document that follows a tombstone of the time originTime. It keeps the memory of a small d.
@@ -99,19 +102,30 @@ func (d *Document) Parse(value []byte, versionTime uint64) error {
 	} else if !d.parseStamps(stamps) {
 		return fmt.Errorf("%w: its member %q is reserved for stamps, and has something else", ErrNotDocument, StampsName)
 	}
-	d.resolve()
 	return nil
+}
+
+func (d *Document) ensureResolved() {
+	if !d.isResolved {
+		d.resolve()
+	}
 }
 
 func (d *Document) resolve() {
 	for _, member := range d.members.All() {
 		member.resolve(false)
 	}
+	d.isResolved = true
 }
 
 // MayHaveStamps is a quick test that holds for each value that a patch has stored, and for few others.
 func MayHaveStamps(value []byte) bool {
-	return bytes.HasSuffix(value, []byte("}}")) && bytes.Contains(value, []byte(`"`+StampsName+`":{`))
+	// The stamps end with a number or an array.
+	text := bytes.TrimRight(value, "}")
+	if len(text) == 0 || len(value)-len(text) < len("}}") || !strings.ContainsRune("0123456789]", rune(text[len(text)-1])) {
+		return false
+	}
+	return bytes.Contains(value, []byte(`"`+StampsName+`":{`))
 }
 
 // MayHaveConflicts is a quick test that holds for each value in which a patch has stored a conflict.
@@ -154,5 +168,6 @@ func (d *Document) IsUnchangedBy(value []byte) bool {
 
 // EncodeObject returns the visible JSON object, without its stamps.
 func (d *Document) EncodeObject() []byte {
+	d.ensureResolved()
 	return append(appendMembers(make([]byte, 0, countBytes(&d.members)), &d.members), '}')
 }

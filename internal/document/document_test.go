@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -156,11 +158,41 @@ func TestCounters(t *testing.T) {
 }
 
 // A process that is cloned with its memory continues its writer twice.
-func TestLastEditOfALiveVersionIsNeverDropped(t *testing.T) {
+func TestEditsOfAClonedWriterAreReported(t *testing.T) {
 	base := patchValues(t, Dot{1, 100}, PatchOptions{Object: []byte(`{"a":0}`), Add: map[string]int64{"/n": 2}}, `{}`)
 	first := patchValues(t, Dot{1, 200}, PatchOptions{Object: []byte(`{"a":1,"b":1}`), Add: map[string]int64{"/n": 3}}, base)
+	first = patchValues(t, Dot{1, 250}, makePatch(`{"c":1}`), first)
 	second := patchValues(t, Dot{1, 300}, PatchOptions{Object: []byte(`{"a":2}`), Add: map[string]int64{"/n": 7}}, base)
-	expectDocument(t, mergeValues(t, second, first), `{"n":9,"a":2,"b":1}`, "/a=1 /n+5")
+	expectDocument(t, mergeValues(t, second, first), `{"n":9,"a":2,"b":1,"c":1}`, "/a=1 /n+5")
+}
+
+func TestKnownFaultEditOfAClonedWriterIsDroppedBehindAnotherPatch(t *testing.T) {
+	base := patchValues(t, Dot{1, 100}, makePatch(`{"a":0}`), `{}`)
+	first := patchValues(t, Dot{2, 250}, makePatch(`{"b":1}`), patchValues(t, Dot{1, 200}, makePatch(`{"a":1}`), base))
+	merged := mergeValues(t, patchValues(t, Dot{1, 300}, makePatch(`{"a":2}`), base), first)
+	knownfault.ExpectFailure(t, merged.CountConflicts() == 1, "the edit of the other copy is neither visible nor reported")
+}
+
+// BenchmarkMergeOfACounter reads a counter to which each of 1,000 offline devices has added.
+func BenchmarkMergeOfACounter(b *testing.B) {
+	add := PatchOptions{Add: map[string]int64{"/n": 1}}
+	for _, earlierCount := range []uint64{0, 3000} {
+		base, versions := mergeValues(b, `{}`), []string{}
+		patch, err := ParsePatch(add)
+		for writer := uint64(1); writer <= earlierCount && err == nil; writer++ {
+			_, err = base.Apply(patch, Dot{writer * 0x9e3779b97f % legacyWriter, 100}, false)
+		}
+		stored, encodeError := base.EncodeStored(maxStoredBytes)
+		requireNoError(b, errors.Join(err, encodeError))
+		for writer := range uint64(1000) {
+			versions = append(versions, patchValues(b, Dot{(writer + 5000) * 0x9e3779b97f % legacyWriter, 200}, add, string(stored)))
+		}
+		b.Run(fmt.Sprint(earlierCount, "-earlier-writers"), func(b *testing.B) {
+			for b.Loop() {
+				mergeValues(b, versions...).EncodeObject()
+			}
+		})
+	}
 }
 
 func TestWriterContinuesOnlyAfterItsOwnLastEdit(t *testing.T) {

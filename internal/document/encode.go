@@ -14,6 +14,7 @@ const baseIndex, legacyIndex = -1, -2
 // the members, so that successive versions differ in few bytes, which is what sync sends.
 func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	const envelopeBytes, writerBytes = 512, 32
+	d.ensureResolved()
 	e := &stampEncoder{vector: &d.vector, maxBytes: maxBytes}
 	e.buffer = appendMembers(make([]byte, 0, countBytes(&d.members)+envelopeBytes+writerBytes*len(d.vector.dots)), &d.members)
 	if len(e.buffer) > len("{") {

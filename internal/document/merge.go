@@ -15,21 +15,33 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 		return false, nil //nolint:nilerr // Only the winner must be a document.
 	}
 	d.origin.checksum = cmp.Or(d.origin.checksum, other.origin.checksum)
+	forkedWriters := slices.Concat(d.listCoveredWriters(other.lastEdits), other.listCoveredWriters(d.lastEdits))
 	for _, member := range other.members.All() {
-		d.mergeMember(&other, d.members.ensureCopy(member), member)
+		d.mergeMember(&other, d.members.ensureCopy(member), member, forkedWriters)
 	}
 	for _, dot := range other.vector.dots {
 		d.vector.addDot(dot)
 	}
-	d.lastEdits = append(d.lastEdits, other.lastEdits...)
+	d.lastEdits, d.isResolved = append(d.lastEdits, other.lastEdits...), false
 	if countBytes(&d.members) > MaxMergedBytes {
 		return false, fmt.Errorf("%w: its concurrent versions have over %d bytes of members", ErrTooLarge, MaxMergedBytes)
 	}
 	return true, nil
 }
 
+// listCoveredWriters returns the writers of the last edits of other live versions that d claims to have seen. A version that had really seen
+// one would have superseded it. So that writer was cloned with its memory, or the version is a duplicate, and no vector says which of its edits were replaced.
+func (d *Document) listCoveredWriters(lastEdits []Dot) (writers []uint64) {
+	for _, dot := range lastEdits {
+		if (causalContext{vector: &d.vector}).coversDot(dot) {
+			writers = append(writers, dot.writer)
+		}
+	}
+	return writers
+}
+
 // mergeMember merges source, a top-level member of other, into target.
-func (d *Document) mergeMember(other *Document, target, source *node) {
+func (d *Document) mergeMember(other *Document, target, source *node, forkedWriters []uint64) {
 	targetContext, sourceContext := d.getContext(target), other.getContext(source)
 	if compareDots(sourceContext.legacy, targetContext.legacy) > 0 {
 		target.legacyRank, target.legacyTime = source.legacyRank, source.legacyTime
@@ -42,11 +54,10 @@ func (d *Document) mergeMember(other *Document, target, source *node) {
 		return
 	}
 	merger := memberMerger{
-		target: mergeSide{targetContext, d.lastEdits, !sourceContext.coversNode(target)},
-		source: mergeSide{sourceContext, other.lastEdits, !targetContext.coversNode(source)},
+		target: mergeSide{targetContext, forkedWriters, !sourceContext.coversNode(target)},
+		source: mergeSide{sourceContext, forkedWriters, !targetContext.coversNode(source)},
 	}
 	merger.mergeNodes(target, source)
-	target.resolve(false)
 }
 
 func (n *node) copyCollapsed(source *node) {
@@ -55,8 +66,8 @@ func (n *node) copyCollapsed(source *node) {
 
 // mergeSide describes one of the two versions of a top-level member.
 type mergeSide struct {
-	context   causalContext
-	lastEdits []Dot
+	context       causalContext
+	forkedWriters []uint64
 	// hasNewerEdit says that it has an entry which the other side has not seen. Without one, it can lack a seen entry only if a
 	// writer was cloned with its memory.
 	hasNewerEdit bool
@@ -65,19 +76,19 @@ type mergeSide struct {
 // hasReplaced reports whether s, which lacks the entry of dot, has replaced it.
 func (s *mergeSide) hasReplaced(dot Dot) bool { return s.hasNewerEdit && s.context.coversDot(dot) }
 
-// keepsEntry reports whether an entry of s remains although other lacks it. The last edit of a live version always does, since a
-// version that had really seen it would have superseded that version. It becomes a conflict, so that a duplicate version changes no value.
+// keepsEntry reports whether an entry of s remains although other lacks it. That of a forked writer always does.
+// It becomes a conflict, so that a duplicate version changes no value.
 func (s *mergeSide) keepsEntry(e *entry, other *mergeSide) bool {
 	if !other.hasReplaced(e.dot) {
 		return true
 	}
 	e.isOverridden = true
-	return slices.Contains(s.lastEdits, e.dot)
+	return slices.Contains(s.forkedWriters, e.dot.writer)
 }
 
 // isReplacedWhole reports whether the merge drops all entries of n, a node of s, which has no dot in common with the node of other.
 func (s *mergeSide) isReplacedWhole(n *node, other *mergeSide) bool {
-	return n.isEmpty() || other.hasReplaced(n.dot) && !slices.Contains(s.lastEdits, n.dot)
+	return n.isEmpty() || other.hasReplaced(n.dot) && !slices.Contains(s.forkedWriters, n.dot.writer)
 }
 
 type memberMerger struct{ target, source mergeSide }
@@ -87,26 +98,44 @@ func (m *memberMerger) mergeNodes(target, source *node) {
 		return
 	}
 	targetBranch, sourceBranch := target.expand(), source.expand()
-	merged := make([]entry, 0, max(len(targetBranch.entries), len(sourceBranch.entries)))
-	for i, e := range targetBranch.entries {
-		common := sourceBranch.findEntry(&e, i)
-		if e.isOverridden = e.isOverridden || common != nil && common.isOverridden; common != nil || m.target.keepsEntry(&e, &m.source) {
-			merged = append(merged, e)
-		}
-	}
-	for i, e := range sourceBranch.entries {
-		if targetBranch.findEntry(&e, i) == nil && m.source.keepsEntry(&e, &m.target) {
-			e.value = bytes.Clone(e.value)
-			merged = append(merged, e)
-		}
-	}
-	targetBranch.entries = merged
+	m.mergeEntries(targetBranch, sourceBranch.entries)
 	for _, child := range sourceBranch.children.All() {
 		targetBranch.children.ensureCopy(child)
 	}
 	for _, child := range targetBranch.children.All() {
 		m.mergeNodes(child, sourceBranch.children.findMemberOrEmpty(child.name))
 	}
+}
+
+// mergeEntries walks both lists in the order of compareEdits, since a counter has an entry for each of thousands of writers.
+func (m *memberMerger) mergeEntries(target *branch, source []entry) {
+	compare := func(a, b entry) int { return compareEdits(&a, &b) }
+	slices.SortFunc(target.entries, compare)
+	slices.SortFunc(source, compare)
+	merged := make([]entry, 0, max(len(target.entries), len(source))+1)
+	for own := target.entries; len(own)+len(source) > 0; {
+		order := len(source) - len(own)
+		if len(own) > 0 && len(source) > 0 {
+			order = compareEdits(&own[0], &source[0])
+		}
+		switch {
+		case order == 0:
+			own[0].isOverridden = own[0].isOverridden || source[0].isOverridden
+			merged = append(merged, own[0])
+		case order < 0 && m.target.keepsEntry(&own[0], &m.source):
+			merged = append(merged, own[0])
+		case order > 0 && m.source.keepsEntry(&source[0], &m.target):
+			source[0].value = bytes.Clone(source[0].value)
+			merged = append(merged, source[0])
+		}
+		if order <= 0 {
+			own = own[1:]
+		}
+		if order >= 0 {
+			source = source[1:]
+		}
+	}
+	target.entries = merged
 }
 
 // mergeCollapsed reports false if the result needs a branch.

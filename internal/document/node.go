@@ -40,7 +40,15 @@ func (e *entry) canWin() bool { return e.kind == kindSet && !e.isOverridden }
 func (e *entry) isCounted() bool { return e.kind == kindTotal && !e.isConflict }
 
 func (e *entry) isSameEdit(other *entry) bool {
-	return e.dot == other.dot && e.base == other.base && e.rank == other.rank && e.kind == other.kind && bytes.Equal(e.value, other.value)
+	return e.dot == other.dot && compareEdits(e, other) == 0
+}
+
+// compareEdits orders entries by their writers first, so that a writer's total keeps its index in the stored form.
+func compareEdits(a, b *entry) int {
+	if a.dot != b.dot {
+		return compareDots(a.dot, b.dot)
+	}
+	return cmp.Or(compareDots(a.base, b.base), cmp.Compare(a.rank, b.rank), cmp.Compare(a.kind, b.kind), bytes.Compare(a.value, b.value))
 }
 
 func compareStamps(a, b *entry) int {

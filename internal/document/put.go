@@ -10,6 +10,7 @@ import (
 
 // ListRanks returns the ranks of the visible leaves that have one, in the form that PreparePut takes. It lists at most MaxMergedBytes of paths.
 func (d *Document) ListRanks() (ranks map[string]uint32) {
+	d.ensureResolved()
 	sizeBytes := 0
 	visitNodes(&d.members, nil, func(path []byte, n *node) bool {
 		rank := n.rank
