@@ -1,11 +1,13 @@
 package dagkv_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
@@ -190,4 +192,18 @@ func TestBacklogOfConcurrentPatchesIsMergedOnce(t *testing.T) {
 	if len(document.Versions) != versionCount || !slices.Equal(reported, []string{string(document.Value), string(document.Value)}) {
 		t.Errorf("the watch and the feed have %q, expected the merge of %d versions once each", reported, len(document.Versions))
 	}
+}
+
+// A key gets at most one version per millisecond, so an import must reserve one for each block, and not for each row.
+func TestImportOfOneKeyWaitsOnlyForItsBlocks(t *testing.T) {
+	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	_, err := node.Import(ctx, func(yield func(dagkv.Operation, error) bool) {
+		for i := 0; i < 200_000 && yield(dagkv.Operation{Key: "meter", Value: fmt.Append(nil, i)}, nil); i++ {
+			continue
+		}
+	}, dagkv.MaxBatchOperations)
+	requireNoError(t, err)
+	requireValue(t, node, "meter", "199999")
 }

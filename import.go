@@ -109,7 +109,7 @@ func (im *importer) commit(ctx context.Context) error {
 	}
 	committed := make(chan error, 1)
 	im.committed = committed
-	commitTime, release := im.node.reserveVersions(appendLimitedKeys(nil, rows))
+	commitTime, release := im.node.reserveVersions(plan.listKeys(rows))
 	go func() {
 		im.node.waitForCommitTime(ctx, commitTime)
 		err := im.writeRows(ctx, rows, plan)
@@ -153,6 +153,7 @@ func (im *importer) writePlan(ctx context.Context, plan *importPlan) (rowCount i
 	})
 	im.ownBlocks.addPending()
 	for _, write := range plan.writes {
+		plan.patcher.releaseDots(write)
 		time.Sleep(time.Until(write.ReturnTime))
 	}
 	return rowCount, err

@@ -51,15 +51,25 @@ type importPlan struct {
 	// firstRows has the index of the first row of each write.
 	firstRows []int
 	rowCount  int
+	// keys has the key of each operation of writes.
+	keys []string
 	// failure is the error of the next row, if that is why the plan ends.
 	failure error
+	patcher patcher
+}
+
+// listKeys returns a key for each version that rows may get.
+func (p *importPlan) listKeys(rows []Operation) []string {
+	if p.rowCount < len(rows) {
+		return appendLimitedKeys(nil, rows)
+	}
+	return p.keys
 }
 
 // importPlanner builds one importPlan.
 type importPlanner struct {
 	importPlan
 	importer *importer
-	patcher  patcher
 	// isPatched has the keys that the plan writes, if it reads keys. It says which of them have a patch.
 	isPatched map[string]bool
 
@@ -72,7 +82,8 @@ type importPlanner struct {
 
 // planRows plans a prefix of rows. Unless readsKeys, it expects keys without a value, and ends at the first patch.
 func (im *importer) planRows(ctx context.Context, rows []Operation, readsKeys bool) *importPlan {
-	p := &importPlanner{importer: im, patcher: patcher{node: im.node, startTime: getWriteTime(ctx)}, indexes: make(map[string]int)}
+	p := &importPlanner{importer: im, indexes: make(map[string]int)}
+	p.patcher = patcher{node: im.node, startTime: getWriteTime(ctx)}
 	if readsKeys {
 		p.isPatched = make(map[string]bool)
 	} else if slices.ContainsFunc(rows, func(row Operation) bool { return row.isPatch() }) {
@@ -121,7 +132,7 @@ func (p *importPlanner) addOperation(row *Operation, operation store.Operation) 
 		p.operations = make([]store.Operation, 0, min(p.importer.batchSize, importGroupOperations))
 	}
 	if index, isRepeated := p.indexes[row.Key]; !isRepeated {
-		p.indexes[row.Key], p.operations = len(p.operations), append(p.operations, operation)
+		p.indexes[row.Key], p.operations, p.keys = len(p.operations), append(p.operations, operation), append(p.keys, row.Key)
 	} else {
 		// The condition of the first row is about the versions that the block supersedes.
 		p.operations[index].Value, p.operations[index].Deleted = operation.Value, operation.Deleted

@@ -68,7 +68,7 @@ type patcher struct {
 	// isStale says that a condition has failed because the versions of a patched key had changed.
 	isStale bool
 	// usedDots are those of the operations whose conditions have held.
-	usedDots []usedDot
+	usedDots map[string]usedDot
 }
 
 type usedDot struct {
@@ -115,9 +115,8 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 			return nil, err
 		}
 		batch.isStale, batch.usedDots = false, nil
-		if err = n.commitLimitedWrite(ctx, guard, write, operations); errors.Is(err, ErrConditionFailed) {
-			batch.releaseDots()
-		}
+		err = n.commitLimitedWrite(ctx, guard, write, operations)
+		batch.releaseDots(write)
 		if !batch.isStale || !errors.Is(err, ErrConditionFailed) {
 			return write, err
 		}
@@ -221,17 +220,25 @@ func (p *patcher) readBase(merged *document.Document, key []byte, live []store.E
 
 // useDot runs before the commit, so that a write with an unknown outcome ends its writer.
 func (p *patcher) useDot(used usedDot) bool {
-	isUnused := p.node.patchWriters.replaceDot(used.key, used.last, used.next)
-	if isUnused {
-		p.usedDots = append(p.usedDots, used)
+	if !p.node.patchWriters.replaceDot(used.key, used.last, used.next) {
+		return false
 	}
-	return isUnused
+	if p.usedDots == nil {
+		p.usedDots = make(map[string]usedDot)
+	}
+	p.usedDots[used.key] = used
+	return true
 }
 
-// releaseDots lets the writers of a batch that is certainly not saved continue.
-func (p *patcher) releaseDots() {
-	for _, used := range p.usedDots {
-		p.node.patchWriters.replaceDot(used.key, used.next, used.last)
+// releaseDots lets the writers of write continue if the store has refused it before it became a block. Otherwise each refusal would add one.
+func (p *patcher) releaseDots(write *store.Write) {
+	if write.Dot.Sequence > 0 {
+		return
+	}
+	for i := range write.Operations {
+		if used, found := p.usedDots[string(write.Operations[i].Key)]; found {
+			p.node.patchWriters.replaceDot(used.key, used.next, used.last)
+		}
 	}
 }
 

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -38,5 +40,27 @@ func TestClientDocumentsAgreeWithTheNode(t *testing.T) {
 	}
 	if len(scanned) != 3 || !reflect.DeepEqual(scanned, expected) {
 		t.Errorf("the scan has %d documents, expected the 3 that GetDocument returned", len(scanned))
+	}
+}
+
+// The node refuses many of these calls for their tickets, and the client repeats them.
+func TestParallelAdditionsAllCountAndShareAWriter(t *testing.T) {
+	const callerCount, callCount = 8, 20
+	server, ctx := httpapitest.StartServer(t, httpapitest.Config{}), httpapitest.NewContext(t)
+	var group sync.WaitGroup
+	for range callerCount {
+		group.Go(func() {
+			for range callCount {
+				if _, err := server.Client.Apply(ctx, []dagkv.Operation{{Key: "stock", Add: map[string]int64{"/used": 1}}}); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	document, err := server.Client.GetDocument(ctx, "stock")
+	// A call that a busy machine delays by a second starts another writer.
+	if expected := fmt.Sprintf(`{"used":%d}`, callerCount*callCount); string(document.Value) != expected || document.WriterCount > callCount {
+		t.Errorf("got %s with %d writers, %v, expected %s", document.Value, document.WriterCount, err, expected)
 	}
 }
