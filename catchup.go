@@ -11,7 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/progress"
 )
 
-// WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
+// WaitUntilCurrent returns once Status.IsInSyncWithPeers holds, and the blocks that were then in flight have arrived.
 // A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
 // That includes this device's own staged and kept writes, unless it has written their keys again.
 // It fails with ErrDamaged while a discarded index has values that StagedWrites would rescue.
@@ -53,7 +53,7 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 type catchUpTarget struct{ mergedBlocks uint64 }
 
 func (t *catchUpTarget) isReached(status Status) bool {
-	if status.Health.Code != HealthCurrent {
+	if !status.IsInSyncWithPeers() {
 		return false
 	}
 	// The minimum also follows an estimate that decreases because a peer left.
@@ -64,20 +64,21 @@ func (t *catchUpTarget) isReached(status Status) bool {
 }
 
 // estimateCatchUp sets Progress and SecondsLeft. The health reporter calls Status once a second, so the estimate needs no other caller.
-func (n *Node) estimateCatchUp(status *Status, snapshotFraction float64) {
+func (n *Node) estimateCatchUp(status *Status, snapshotFraction float64, blockBytes uint64) {
 	var backlog progress.Backlog
-	if status.Health.Code != HealthCurrent {
+	isInSync := status.IsInSyncWithPeers()
+	if !isInSync {
 		backlog.UploadBlocks = status.UnreplicatedBlocks
 		if status.SnapshotBytes > 0 && !status.SnapshotSuspended {
 			const installationFraction = 0.001
 			backlog.SnapshotFraction = max(1-snapshotFraction, installationFraction)
 		} else {
-			backlog.DownloadBlocks = max(status.LagBlocks, status.StagedBlocks+status.MissingBlocks)
+			backlog.DownloadBlocks, backlog.BlockBytes = max(status.LagBlocks, status.StagedBlocks+status.MissingBlocks), blockBytes
 		}
 	}
 	isConnected := slices.ContainsFunc(status.Peers, func(peer PeerStatus) bool { return peer.Connected })
 	estimate := n.estimator.Update(time.Now(), backlog, isConnected)
-	if backlog == (progress.Backlog{}) && status.Health.Code != HealthCurrent {
+	if backlog == (progress.Backlog{}) && !isInSync {
 		estimate = progress.Estimate{} // The node waits for something other than a transfer, such as a connection.
 	}
 	status.Progress, status.SecondsLeft = math.Round(1000*estimate.Fraction)/1000, -1

@@ -54,7 +54,7 @@ func TestWaitUntilCurrentIgnoresConfirmationOfAbsentPeer(t *testing.T) {
 			spare := fleet.openReady("spare", identity.RoleTablet)
 			requireNoError(t, spare.SetSyncMode(dagkv.SyncUploadOnly))
 			tablet := fleet.openReady(name, identity.RoleTablet, spare)
-			waitUntil(t, "the tablet is current", func() bool { return tablet.Status().Health.Code == dagkv.HealthCurrent })
+			waitUntil(t, "the tablet is in sync", func() bool { return tablet.Status().IsInSyncWithPeers() })
 			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 			defer cancel()
 			if err := tablet.WaitUntilCurrent(ctx); !errors.Is(err, context.DeadlineExceeded) {

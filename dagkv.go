@@ -56,6 +56,7 @@ type Node struct {
 	// departedPeers has the status of each peer at the end of its last connection.
 	departedPeers *lru.Cache[string, departedPeer]
 	estimator     progress.Estimator
+	healthTimers  healthTimers
 	readBudget    *readBudget
 	patchQueue    patchQueue
 	patchWriters  *patchWriters

@@ -98,7 +98,7 @@ func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) 
 			return own
 		}
 		health := n.Status().Health
-		if !slices.Contains([]HealthCode{HealthCurrent, HealthOffline, HealthReconnecting, HealthSyncOff}, health.Code) {
+		if !slices.Contains([]HealthCode{HealthCurrent, HealthOffline, HealthReconnecting, HealthSyncOff, HealthNoRelay}, health.Code) {
 			own.Health = string(health.Code)
 		}
 		if lastUnblockedTime.IsZero() || health.Severity != SeverityWarning || health.Code != HealthJoining && health.Code != HealthRecovering {

@@ -29,6 +29,7 @@ const (
 	HealthReconnecting      HealthCode = "reconnecting"
 	HealthUploadOnly        HealthCode = "upload_only"
 	HealthMissingBlocks     HealthCode = "missing_blocks"
+	HealthNoRelay           HealthCode = "no_relay"
 	HealthCatchingUp        HealthCode = "catching_up"
 	HealthUploading         HealthCode = "uploading"
 	HealthCurrent           HealthCode = "current"
@@ -42,7 +43,7 @@ const HealthBehindHorizon HealthCode = "behind_horizon"
 // Severity says whether a health code needs an operator.
 type Severity string
 
-// The severities. SeverityInfo is expected to end without intervention.
+// The severities. SeverityInfo ends without intervention: the condition passes, or becomes a SeverityWarning.
 const (
 	SeverityOK      Severity = "ok"
 	SeverityInfo    Severity = "info"
@@ -65,7 +66,21 @@ type Health struct {
 
 // DeriveHealth computes the Health of status at the time now. It ignores status.Health.
 func DeriveHealth(status Status, now time.Time) Health {
-	return addStorageWarnings(deriveSyncHealth(status, now), status)
+	health := deriveSyncHealth(status, now)
+	if stalled := time.Duration(status.StalledSeconds) * time.Second; health.Severity == SeverityInfo && stalled >= stallTimeout {
+		health.Severity, health.Action = SeverityWarning, stallAction
+		health.Message += "; the transfer has made no progress for " + stalled.String()
+	}
+	return addStorageWarnings(health, status)
+}
+
+// IsInSyncWithPeers reports whether the health is HealthCurrent, or would be if the connected tablets had a route to a relay.
+func (s Status) IsInSyncWithPeers() bool {
+	if s.Health.Code != HealthNoRelay {
+		return s.Health.Code == HealthCurrent
+	}
+	s.NoRelaySince = time.Time{}
+	return deriveSyncHealth(s, time.Now()).Code == HealthCurrent
 }
 
 func deriveSyncHealth(status Status, now time.Time) Health {
@@ -74,8 +89,7 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 	upload := makeBacklog(status.UnreplicatedBlocks, status.UnreplicatedBytes, status.UnreplicatedSeconds)
 	switch {
 	case status.Revoked:
-		return Health{HealthRevoked, SeverityError, "the fleet has revoked this device, so its peers refuse it",
-			"Wipe its data. To use it again, enrol it under a new name."}
+		return deriveRevokedHealth(status)
 	case status.IndexDamaged:
 		action := "Check the disk, and replace it if this repeats."
 		if status.PrunedBlocks > 0 {
@@ -106,13 +120,15 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 				formatCount(status.LostBlocks, "write"), formatCount(status.ReissuedBlocks, "later write")),
 			"Check this device's recent entries and its disk, and then run dagkv acknowledge-loss."}
 	case status.SyncMode == SyncOff:
-		return Health{HealthSyncOff, SeverityInfo, "sync is off, so reads may be stale" + describeWaitingWrites(status), ""}
+		return Health{HealthSyncOff, SeverityWarning, "sync is off, so reads may be stale" + describeWaitingWrites(status), syncModeAction}
 	case peers.connectedCount == 0:
 		return deriveOfflineHealth(status, peers, now)
 	case status.SyncMode == SyncUploadOnly:
-		return Health{HealthUploadOnly, SeverityInfo, "downloads are off, so reads may be stale" + describeWaitingWrites(status), ""}
+		return Health{HealthUploadOnly, SeverityWarning, "downloads are off, so reads may be stale" + describeWaitingWrites(status), syncModeAction}
 	case hasStalledBlock(status, now):
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
+	case !status.NoRelaySince.IsZero():
+		return deriveNoRelayHealth(status, peers, now)
 	case status.SnapshotBytes > 0 && !status.SnapshotSuspended:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
 	case !download.IsInFlight() || status.MissingBlocks+status.StagedBlocks > 0 && !isAbandoned(status):
@@ -141,6 +157,8 @@ const (
 	replacedDiskAction = "Reconnect those devices, or revoke the ones that are gone for good (dagkv fleet revoke). " + newDeviceAction
 	newDeviceAction    = "Or else enrol this device under a new name, or run dagkv force-ready to serve possibly older data."
 	connectivityAction = "Check the network and the --peer addresses."
+	syncModeAction     = "Set the sync mode to full."
+	stallAction        = "Try another network, and check the peers' health. A path that drops large packets causes this; lower the MTU of this device or its VPN."
 )
 
 // refusalActions replace connectivityAction when a dialled peer was reached and the connection was refused.
@@ -193,7 +211,7 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	switch {
 	case status.SyncMode == SyncOff || status.SyncMode == SyncUploadOnly:
 		health.Message += "the sync mode is " + string(status.SyncMode) + ", which downloads nothing"
-		health.Action = "Set the sync mode to full."
+		health.Action = syncModeAction
 	case peers.connectedCount == 0:
 		health.Message += "no peer is connected" + peers.errorSuffix
 		health.Action = cmp.Or(peers.refusalAction, offlineAction)
@@ -275,6 +293,28 @@ func deriveOfflineHealth(status Status, peers peerSummary, now time.Time) Health
 		return Health{HealthReconnecting, SeverityInfo, message, ""}
 	}
 	return Health{HealthOffline, SeverityWarning, message, cmp.Or(peers.refusalAction, connectivityAction)}
+}
+
+func deriveNoRelayHealth(status Status, peers peerSummary, now time.Time) Health {
+	message := "only tablets are in reach, and none has a route to a relay" + peers.errorSuffix + ", so reads may be stale"
+	if status.UnconfirmedBlocks > 0 {
+		message += "; no relay has confirmed " + formatCount(status.UnconfirmedBlocks, "local write")
+	}
+	message += describeWaitingWrites(status)
+	if now.Sub(status.NoRelaySince) < healthGracePeriod {
+		return Health{HealthNoRelay, SeverityInfo, message, ""}
+	}
+	return Health{HealthNoRelay, SeverityWarning, message, cmp.Or(peers.refusalAction, connectivityAction)}
+}
+
+func deriveRevokedHealth(status Status) Health {
+	const message = "the fleet has revoked this device, so its peers refuse it"
+	unsentCount := max(status.UnreplicatedBlocks, status.UnconfirmedBlocks) + status.KeptBlocks
+	if unsentCount == 0 {
+		return Health{HealthRevoked, SeverityError, message, "Wipe its data. To use it again, enrol it under a new name."}
+	}
+	return Health{HealthRevoked, SeverityError, message + "; it may have the only copy of " + formatCount(unsentCount, "write"),
+		"Keep its data directory. Enrol it under a new name and restart it with the same directory, which uploads those writes, or save them with dagkv export."}
 }
 
 func hasStalledBlock(status Status, now time.Time) bool {

@@ -60,6 +60,11 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		{Status{State: StateReady, Peers: connected, UnmergeablePeers: []string{"tablet-7"}}, HealthUpgradeNeedsRelay, SeverityWarning, "tablet-7"},
 		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Minute)}, HealthMissingBlocks, SeverityWarning, "bafyexample has been unavailable for 1m0s"},
 		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Second)}, HealthCatchingUp, SeverityInfo, "1 missing"},
+		{Status{State: StateReady, Peers: connected, NoRelaySince: now.Add(-time.Second)}, HealthNoRelay, SeverityInfo, "stale"},
+		{Status{State: StateReady, Peers: connected, NoRelaySince: now.Add(-time.Minute), UnconfirmedBlocks: 25}, HealthNoRelay, SeverityWarning, "25 local writes"},
+		{Status{State: StateReady, Revoked: true, UnconfirmedBlocks: 5}, HealthRevoked, SeverityError, "only copy of 5 writes"},
+		{Status{State: StateReady, SyncMode: SyncOff}, HealthSyncOff, SeverityWarning, "stale"},
+		{Status{State: StateReady, Peers: connected, SyncMode: SyncUploadOnly}, HealthUploadOnly, SeverityWarning, "stale"},
 		{Status{State: StateReady, Peers: connected, LagBlocks: 9000}, HealthCatchingUp, SeverityInfo, "9000 blocks"},
 		{Status{State: StateReady, Peers: connected, UnreplicatedBlocks: 9000}, HealthUploading, SeverityInfo, "9000 local writes"},
 	} {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/snapshot"
@@ -30,6 +32,9 @@ type replicaRun struct {
 	// syncTasks counts the goroutines that drive replica and the watermark.
 	syncTasks sync.WaitGroup
 	stopOnce  sync.Once
+
+	// relayedDot is the newest own block that a relay behind other tablets has reported as saved, or nil.
+	relayedDot atomic.Pointer[block.Dot]
 
 	purgeIndex     purgeIndex
 	expiredCursors expiredCursorSet
@@ -67,6 +72,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	replica.Tick(time.Now())
 	run.syncTasks.Go(func() { replica.Run(run.running) })
 	run.syncTasks.Go(func() { n.trackWatermark(run) })
+	run.syncTasks.Go(func() { n.trackRelayCopies(run) })
 	n.storeGate.Lock()
 	defer n.storeGate.Unlock()
 	n.runMutex.Lock()

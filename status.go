@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -49,6 +50,9 @@ func (n *Node) Status() Status {
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},
 	}
 	status.UnreplicatedBlocks += run.store.CountSalvagedWrites(replication)
+	if n.credentials.Role != identity.RoleRelay {
+		status.UnconfirmedBlocks = max(status.UnreplicatedBlocks, countUnconfirmedBlocks(replication.Outbox, run.relayedDot.Load()))
+	}
 	download, upload := run.replica.GetBacklogs(time.Now())
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
@@ -93,8 +97,9 @@ func (n *Node) Status() Status {
 			Attempts: missing.Attempts, LastError: lastError, AnnouncedBy: missing.ReportedBy,
 		})
 	}
+	n.healthTimers.updateStatus(&status, sync.LacksRelayRoute, time.Now())
 	status.Health = DeriveHealth(status, time.Now())
-	n.estimateCatchUp(&status, sync.SnapshotFraction)
+	n.estimateCatchUp(&status, sync.SnapshotFraction, sync.BacklogBlockBytes)
 	return status
 }
 

@@ -203,5 +203,5 @@ func TestEmptyTabletJoinsThroughAPrunedOne(t *testing.T) {
 	empty := fleet.openReady("empty", identity.RoleTablet, pruned)
 	putValue(t, empty, "own", "1")
 	requireSameState(t, pruned, empty)
-	waitUntil(t, "the node is current", func() bool { return empty.Status().Health.Code == dagkv.HealthCurrent })
+	waitUntil(t, "the node is in sync", func() bool { return empty.Status().IsInSyncWithPeers() })
 }

@@ -284,14 +284,20 @@ type Status struct {
 	SnapshotInstalling bool `json:"snapshot_installing"`
 	// UnreplicatedBlocks counts local writes that no peer is known to hold.
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
-	// UnreplicatedBytes bounds their size, or is -1 if some predate this start. The oldest has waited UnreplicatedSeconds in this run.
+	// UnconfirmedBlocks counts local writes that no relay is known to hold, although another tablet may. It is 0 on a relay.
+	UnconfirmedBlocks uint64 `json:"unconfirmed_blocks"`
+	// NoRelaySince is when a tablet that knows of relays lost its last route to one, or started without it. It is zero while it has a route.
+	NoRelaySince time.Time `json:"no_relay_since,omitzero"`
+	// StalledSeconds is how long the node has been connected without progress of the download or upload that it waits for.
+	StalledSeconds float64 `json:"stalled_seconds"`
+	// UnreplicatedBytes bounds the size of UnreplicatedBlocks, or is -1 if some predate this start. The oldest has waited UnreplicatedSeconds in this run.
 	UnreplicatedBytes   int64   `json:"unreplicated_bytes"`
 	UnreplicatedSeconds float64 `json:"unreplicated_seconds"`
 	// ReplicatedBlocks counts the blocks that were merged before the oldest of those writes, or all merged blocks if there is none.
 	ReplicatedBlocks uint64 `json:"replicated_blocks"`
 	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
 	LagBlocks uint64 `json:"lag_blocks"`
-	// LagBytes bounds their size, or is -1 until the node has caught up once on the connection that delivers them.
+	// LagBytes bounds their size, or is -1 until the node has caught up once on the connection that delivers them, and at the end of a large backlog.
 	// LagSeconds is the age of the oldest announcement of a peer that the node has not merged.
 	LagBytes   int64   `json:"lag_bytes"`
 	LagSeconds float64 `json:"lag_seconds"`

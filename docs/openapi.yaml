@@ -458,6 +458,20 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/status/unsent:
+    get:
+      operationId: getUnsentSummary
+      summary: Count the operations in the blocks that no peer has confirmed
+      security: *viewSecurity
+      responses:
+        "200":
+          description: The count. Unless it is exact, each block that the node has not read counts as one operation.
+          content:
+            application/json:
+              schema: {type: object, required: [operation_count, is_exact], properties: {operation_count: {type: integer}, is_exact: {type: boolean}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status/fleet:
     get:
       operationId: getFleetSummary
@@ -983,7 +997,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, upgrade_needs_relay, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
+              enum: [revoked, storage_error, upgrade_needs_relay, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, no_relay, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -1010,11 +1024,14 @@ components:
         snapshot_suspended: {type: boolean, description: No peer is continuing that download.}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
-        unreplicated_bytes: {type: integer, description: "An upper bound on their size, or -1 if some predate this start."}
+        unconfirmed_blocks: {type: integer, description: "Local writes that no relay is known to hold, although another tablet may. It is 0 on a relay."}
+        no_relay_since: {type: string, format: date-time, description: When a tablet lost its last route to a relay. It is absent while there is one.}
+        stalled_seconds: {type: number, description: How long the node has been connected without progress of the transfer that it waits for.}
+        unreplicated_bytes: {type: integer, description: "An upper bound on the size of the unreplicated blocks, or -1 if some predate this start."}
         unreplicated_seconds: {type: number, description: How long the oldest has waited in this run.}
         replicated_blocks: {type: integer, description: "The blocks merged before the oldest of those writes, or all if there is none."}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
-        lag_bytes: {type: integer, description: "An upper bound on their size, or -1 until the node has caught up once on the connection."}
+        lag_bytes: {type: integer, description: "An upper bound on their size, or -1 until the node has caught up once on the connection, and at the end of a large backlog."}
         progress: {type: number, description: "The part of the present catch-up that is done, from 0 to 1."}
         seconds_left: {type: number, description: "The estimated time until its download and upload have ended, or -1 if that is unknown."}
         lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}

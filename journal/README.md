@@ -74,6 +74,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Naming a write on a replica without history](positions.md)
 - [The change feed, key history and revert](change-feed.md)
 - [The fleet view](fleet-view.md)
+- [A status that is true](true-status.md)
 
 ## Testing and measuring
 

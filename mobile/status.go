@@ -21,6 +21,8 @@ type Status struct {
 	LagBlocks int64
 	// UnreplicatedBlocks counts the writes whose only copy is on this device.
 	UnreplicatedBlocks int64
+	// UnconfirmedBlocks counts the writes that no relay is known to have, although another tablet may.
+	UnconfirmedBlocks int64
 	// Progress is the part of the present catch-up that is done, from 0 to 1. SecondsLeft is -1 while it is unknown.
 	Progress, SecondsLeft float64
 }
@@ -31,7 +33,7 @@ func (n *Node) GetStatus() *Status {
 	return &Status{
 		IsReady:    status.State == dagkv.StateReady,
 		HealthCode: string(status.Health.Code), Severity: string(status.Health.Severity), Message: status.Health.Message, Action: status.Health.Action,
-		LagBlocks: int64(status.LagBlocks), UnreplicatedBlocks: int64(status.UnreplicatedBlocks),
+		LagBlocks: int64(status.LagBlocks), UnreplicatedBlocks: int64(status.UnreplicatedBlocks), UnconfirmedBlocks: int64(status.UnconfirmedBlocks),
 		Progress: status.Progress, SecondsLeft: status.SecondsLeft,
 	}
 }

@@ -118,8 +118,8 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	}
 	printRow("Dataset", status.Dataset)
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
-	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated",
-		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
+	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated, %d unconfirmed",
+		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks, status.UnconfirmedBlocks))
 	if status.ForkedWriters > 0 {
 		printRow("Forked writers", fmt.Sprintf("%d; a running node was cloned or reverted", status.ForkedWriters))
 	}

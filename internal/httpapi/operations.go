@@ -30,10 +30,10 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	err = s.waitWithTimeout(x, timeout, s.node.WaitUntilCurrent)
 	if status := s.node.Status(); errors.Is(err, context.DeadlineExceeded) {
 		health := status.Health
-		if health.Code == dagkv.HealthCurrent && status.KeptBlocks+status.StagedBlocks > 0 {
+		if status.IsInSyncWithPeers() && status.KeptBlocks+status.StagedBlocks > 0 {
 			return protocol.Errorf(err, "no connected peer has confirmed all blocks of this node within %s: %s", timeout, health.Message)
 		}
-		if health.Code == dagkv.HealthCurrent {
+		if status.IsInSyncWithPeers() {
 			return protocol.Errorf(err, "the node was not current within %s: its last blocks are still in flight, to it or to a connected peer", timeout)
 		}
 		return protocol.Errorf(err, "the node was not current within %s (%s): %s", timeout, health.Code, health.Message)

@@ -75,6 +75,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
 		{"/v1/until-current", accessFull, methods{get: s.handleWaitUntilCurrent}, nil},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
+		{"/v1/status/unsent", accessView, methods{get: s.withStreamLease(s.handleUnsentSummary)}, nil},
 		{"/v1/status/fleet", accessView, methods{get: s.withStreamLease(s.handleFleetSummary)}, []string{"name", "condition", "limit", "window"}},
 		{"/v1/fleet", accessView, methods{get: s.withStreamLease(s.handleFleet)}, []string{"stale"}},
 		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}, nil},

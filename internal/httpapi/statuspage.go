@@ -77,6 +77,20 @@ func isPageRequest(request *http.Request, matched *route) bool {
 		(matched.pattern == "/" || matched == &unknownRoute && !strings.HasPrefix(request.URL.Path, apiPrefix))
 }
 
+// unsentSummary is the result of dagkv.Node.CountUnreplicatedOperations.
+type unsentSummary struct {
+	OperationCount uint64 `json:"operation_count"`
+	IsExact        bool   `json:"is_exact"`
+}
+
+func (s *Server) handleUnsentSummary(x *exchange) error {
+	operationCount, isExact, err := s.node.CountUnreplicatedOperations(x.request.Context())
+	if err != nil {
+		return err
+	}
+	return x.writeJSON(unsentSummary{operationCount, isExact})
+}
+
 const (
 	maxSummaryConflicts = 50
 	maxSummaryAuthors   = 20

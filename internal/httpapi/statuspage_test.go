@@ -99,7 +99,7 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(tablet.Client.StatusPageURL())))
 	waitForText(browser, t, "#missing table", string(withheld.Block))
 	waitForText(browser, t, "#missing table", relayName)
-	waitForText(browser, t, "#catch-up", "2 to receive · time left unknown")
+	waitForText(browser, t, "#catch-up", "2 writes to receive · time left unknown")
 	expectEqual(t, countElements(browser, t, "i, b, img, marquee"), 0)
 	requireNoError(t, relay.Client.SetFaults(t.Context(), dagkv.Faults{}))
 	waitForText(browser, t, "#health", "Up to date")
@@ -163,10 +163,12 @@ func TestStatusPageKeepsTheUnsentWritesOfADisconnectedPeer(t *testing.T) {
 func TestTabletPageLeadsWithUnsentChanges(t *testing.T) {
 	tablet := startAPI(t, httpapitest.Config{Role: identity.RoleTablet})
 	tablet.expectStatus(200, "PUT /v1/kv/a", "1")
+	tablet.expectStatus(200, "POST /v1/batch", `{"operations":[{"key":"b","value":"1"},{"key":"c","value":"1"},{"key":"d","delete":true}]}`)
+	tablet.expectStatus(200, "GET /v1/status/unsent", "").expectSubstrings(`"operation_count":4`)
 	tablet.expectStatus(504, "GET /v1/until-current?timeout=10ms", "").expectSubstrings("not current within 10ms")
 	browser := startBrowser(t)
 	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(tablet.Client.StatusPageURL())))
-	waitForText(browser, t, "main > section:not([hidden])#unsent", "unsent change")
+	waitForText(browser, t, "main > section:not([hidden])#unsent", "4 unsent changes")
 	waitForText(browser, t, "#unsent", "do not reset this tablet")
 }
 

@@ -55,3 +55,28 @@ func TestOutageAndEarlierCatchUpDoNotChangeTheRate(t *testing.T) {
 		t.Errorf("the estimate is %+v, expected %+v", estimate, expected)
 	}
 }
+
+func TestFurtherBacklogKeepsTheRate(t *testing.T) {
+	var estimator Estimator
+	for second := range 50 {
+		// At 10 s another tablet's 3,000 blocks arrive at the relay.
+		blockCount := 2000 - 100*second + 3000*min(second/10, 1)
+		estimate := estimator.Update(time.Unix(int64(second), 0), Backlog{DownloadBlocks: uint64(blockCount)}, true)
+		if expected := float64(blockCount) / 100; second >= 2 && (!estimate.HasTimeLeft || math.Abs(estimate.TimeLeft.Seconds()/expected-1) > 0.15) {
+			t.Fatalf("after %d s the estimate is %+v, expected %.0f s", second, estimate, expected)
+		}
+	}
+}
+
+func TestEstimateWeighsBlocksByTheirSize(t *testing.T) {
+	var estimator Estimator
+	for second := range 20 {
+		// Each second delivers 5 of 100 blocks of 100 kB. 3,000 blocks of 10 B follow them.
+		largeCount := uint64(100 - 5*second)
+		backlog := Backlog{DownloadBlocks: largeCount + 3000, BlockBytes: (largeCount*100_000 + 30_000) / (largeCount + 3000)}
+		estimate := estimator.Update(time.Unix(int64(second), 0), backlog, true)
+		if math.Abs(estimate.Fraction-float64(second)/20) > 0.01 || second >= 2 && math.Abs(estimate.TimeLeft.Seconds()-float64(20-second)) > 0.5 {
+			t.Fatalf("after %d of 20 s the estimate is %+v", second, estimate)
+		}
+	}
+}

@@ -58,6 +58,7 @@ func (s *Session) requestCountRead() {
 func (s *Session) announceCounts(now time.Time, view *store.View) {
 	c := &s.counts
 	s.sendOtherRelay()
+	s.announceBurst(now, view)
 	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.outbox.Writers) == 0 && c.awaited == nil {
 		return
 	}

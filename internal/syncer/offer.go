@@ -16,6 +16,8 @@ const announceInterval = time.Second
 type offerState struct {
 	sent   wire.Announce
 	sentAt time.Time
+	// backlogBlockBytes is the last result of Session.backlog.
+	backlogBlockBytes uint64
 
 	hasAnnouncement bool
 	latest          announcement
@@ -36,7 +38,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
-		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now),
+		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now), BacklogBlockBytes: s.offer.backlogBlockBytes,
 	}
 	a.IsProvisional, a.SalvagedBlocks = r.readiness.machine.IsProvisional(), r.store.CountSalvagedWrites(replication)
 	if s.peer.IsRelay {
@@ -44,7 +46,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	}
 	sent := &s.offer.sent
 	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
-		a.Lineage != sent.Lineage || a.SalvagedBlocks != sent.SalvagedBlocks
+		a.Lineage != sent.Lineage || a.SalvagedBlocks != sent.SalvagedBlocks || a.BacklogBlockBytes != sent.BacklogBlockBytes
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
 		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional && a.HasUploads == sent.HasUploads {
 		return

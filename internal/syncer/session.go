@@ -90,6 +90,7 @@ type Session struct {
 	gaps              gapState
 	confirm           confirmState
 	counts            countState
+	backlog           backlogMeter
 	deliveries        deliveryCounter
 	device            deviceSession
 	lag               lagState
@@ -229,6 +230,7 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 		}
 	}
 	if s.sender.IsSending() {
+		s.announceBacklog(now)
 		if err := s.sender.ReadNextPart(); err != nil {
 			return nil, false, err
 		}

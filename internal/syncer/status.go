@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/download"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -45,6 +46,10 @@ type Status struct {
 	IsDiskFull bool
 	// LagBlocks estimates the most blocks that a peer has and this node lacks.
 	LagBlocks uint64
+	// BacklogBlockBytes is the mean size of those blocks, or 0 if no peer has told it.
+	BacklogBlockBytes uint64
+	// LacksRelayRoute says that this tablet knows of a relay, and reaches none, not even through other tablets.
+	LacksRelayRoute bool
 	// AwaitedDevices may hold what a replaced disk has shown, and delay its readiness. IsWaitingForRelays says that one is a relay.
 	AwaitedDevices     []string
 	IsWaitingForRelays bool
@@ -107,7 +112,12 @@ func (r *Replica) Status(maxMissing int) Status {
 	status.LagBlocks = r.countLagBlocks(view)
 	for _, s := range r.sessions {
 		status.Peers = append(status.Peers, s.describePeer(view))
+		if s.fetch.Phase() != schedule.PhaseIdle && !s.hasMergedLatest(view) {
+			status.BacklogBlockBytes = max(status.BacklogBlockBytes, s.offer.latest.BacklogBlockBytes)
+		}
 	}
+	_, knowsRelay := r.devices.table.FindOtherRelay()
+	status.LacksRelayRoute = knowsRelay && !r.tree.ReachesRelay() && !r.hasRelaySession()
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
 		status.AbandonedBlocks = min(r.orphans.abandonedCount.Load(), uint64(len(missing)))
@@ -117,6 +127,17 @@ func (r *Replica) Status(maxMissing int) Status {
 		}
 	}
 	return status
+}
+
+func (r *Replica) hasRelaySession() bool {
+	return slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay && s.offer.hasAnnouncement })
+}
+
+// HasIndirectRelayRoute reports whether this tablet reaches a relay, and only through other tablets.
+func (r *Replica) HasIndirectRelayRoute() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.config.IsRelay && r.tree.ReachesRelay() && !r.hasRelaySession()
 }
 
 func (s *Session) describePeer(view *store.View) PeerStatus {

@@ -65,6 +65,8 @@ type Announce struct {
 	Lineage uint64
 	// MergedBytes is the size of the blocks that the sender has merged in this run.
 	MergedBytes uint64
+	// BacklogBlockBytes is the mean stored size of the blocks that the receiver's last large fetch had yet to get, or 0.
+	BacklogBlockBytes uint64
 	// HasWaited says that the sender's last hole is recent, and replaces blocks that no peer delivered within a grace period.
 	HasWaited bool
 	// Only a relay is told OwnHealth.
@@ -89,6 +91,7 @@ func (m *Announce) listFields() []field {
 		{6, "heads", makeRefs(&m.Heads, MaxAnnouncedHeads)},
 		{7, "epoch", makeUint(&m.Epoch)},
 		{8, "merged-bytes", makeUint(&m.MergedBytes)},
+		{29, "backlog-block-bytes", makeUint(&m.BacklogBlockBytes)},
 		{9, "health", makeText(&m.Health)},
 		{19, "blocked", makeBool(&m.IsBlocked)},
 		{15, "provisional", makeBool(&m.IsProvisional)},

@@ -34,7 +34,7 @@ var descriptions = map[dagkv.Condition]struct {
 	dagkv.ConditionFault:        {dagkv.SeverityError, "Reports a fault", "Run dagkv status on the device."},
 	dagkv.ConditionBlocked:      {dagkv.SeverityError, "Blocked", "It refuses reads and writes. Run dagkv status on it to see what it waits for."},
 	dagkv.ConditionNeedsUpgrade: {dagkv.SeverityWarning, "Needs an upgrade", "It cannot sync until it runs the relays' release. Do not reset it."},
-	dagkv.ConditionUploadOnly:   {dagkv.SeverityInfo, "Only sending changes", ""},
+	dagkv.ConditionUploadOnly:   {dagkv.SeverityWarning, "Only sending changes", "Its reads are stale until its sync mode is full again."},
 	dagkv.ConditionOnlyCopy:     {dagkv.SeverityWarning, "Offline with unsent changes", "It may have the only copy. Connect it; do not reset it."},
 	dagkv.ConditionLongSilent:   {dagkv.SeverityWarning, "Silent for over a day", "Connect it, or revoke it if it is lost."},
 	dagkv.ConditionFarBehind:    {dagkv.SeverityWarning, "Far behind", "Keep it connected, on a faster network if possible."},
@@ -42,7 +42,7 @@ var descriptions = map[dagkv.Condition]struct {
 	dagkv.ConditionUpdating:     {dagkv.SeverityInfo, "Updating", ""},
 	dagkv.ConditionReconnecting: {dagkv.SeverityInfo, "Reconnecting", ""},
 	dagkv.ConditionCurrent:      {dagkv.SeverityOK, "Up to date", ""},
-	dagkv.ConditionRevoked:      {dagkv.SeverityInfo, "Revoked", ""},
+	dagkv.ConditionRevoked:      {dagkv.SeverityOK, "Revoked", ""},
 }
 
 // faultLabels replaces the label of dagkv.ConditionFault for the health codes that have a plainer name.

@@ -61,14 +61,14 @@ const formatUnsentChanges = (device) => formatCount(device.unreplicated_blocks) 
 function renderDevices({ devices, match_count: matchCount }) {
   const isTruncated = devices.length < matchCount;
   setText("#devices .summary", matchCount === 0 ? "none matches"
-    : `${isTruncated ? `${formatCount(devices.length)} of ` : ""}${formatCount(matchCount)}, the most urgent first`);
+    : `${isTruncated ? `${formatCount(devices.length)} of ` : ""}${formatCount(matchCount)}, the most urgent first; a write is one save or one batch`);
   findElement("#show-all").hidden = !isTruncated;
   renderTable("#devices", [
     { title: "Device", className: "name", format: (device) => device.name },
     { title: "Status", className: "status", format: (device) => device.label, getSeverity: getMarkerSeverity },
     { title: "Last heard", className: "number", format: formatLastContact },
-    { title: "Changes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
-    { title: "Unsent changes", className: "number", format: formatUnsentChanges },
+    { title: "Writes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
+    { title: "Unsent writes", className: "number", format: formatUnsentChanges },
     { title: "Through", className: "muted", format: (device) => (device.role === "relay" ? "is a relay" : device.relay) },
     { title: "Version", className: "muted version", format: (device) => device.version },
     { title: "What to do", className: "wrap", format: (device) => device.action ?? "" },

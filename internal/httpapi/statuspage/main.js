@@ -3,6 +3,7 @@
 
 const FLEET_INTERVAL_MS = 2000;
 const CONFLICT_INTERVAL_MS = 3000;
+const UNSENT_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 15000;
 /** A request that has been pending for this long shows the banner, although it may still succeed. */
 const UNRESPONSIVE_MS = 3000;
@@ -71,6 +72,7 @@ class Poller {
 
 const fleetPoller = new Poller(buildFleetPath, FLEET_INTERVAL_MS, renderFleet);
 const conflictPoller = new Poller(() => "v1/status/conflicts", CONFLICT_INTERVAL_MS, renderConflicts);
+const unsentPoller = new Poller(() => "v1/status/unsent", UNSENT_INTERVAL_MS, (summary) => { unsentSummary = summary; });
 const statusPoller = new Poller(() => "v1/status", STATUS_INTERVAL_MS, (/** @type {Status} */ status) => {
   if (status.role === "relay" && fleetPoller.requestCount === 0) fleetPoller.poll();
   renderStatus(status);
@@ -79,6 +81,7 @@ const statusPoller = new Poller(() => "v1/status", STATUS_INTERVAL_MS, (/** @typ
 function renderStaleness() {
   // A node that is not ready has no conflict list, which says nothing about the other figures.
   if (conflictPoller.failure !== undefined) setText("#conflicts .summary", "unavailable");
+  if (unsentPoller.failure !== undefined) unsentSummary = undefined;
   const poller = [statusPoller, fleetPoller].find((candidate) => candidate.isStale());
   document.body.classList.toggle("stale", poller !== undefined);
   findElement("#stale").hidden = poller === undefined;
@@ -99,3 +102,4 @@ findElement("#show-all").addEventListener("click", () => {
 setInterval(renderStaleness, STATUS_INTERVAL_MS / 2);
 statusPoller.poll();
 conflictPoller.poll();
+unsentPoller.poll();

@@ -9,7 +9,7 @@
  * @typedef {{code: string, severity: string, message: string, action?: string}} Health
  * @typedef {{name: string, role: string, state: string, health: Health, dataset: string, head_count: number,
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
- *   unreplicated_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
+ *   unreplicated_blocks: number, unconfirmed_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
  *   progress: number, seconds_left: number, peers: Peer[], missing: MissingBlock[]}} Status
  * @typedef {{key: string, authors: string[], version_count: number, time: string}} Conflict
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
@@ -20,7 +20,7 @@ const STATUS_INTERVAL_MS = 1000;
 const PLOT_WINDOW_MS = 120000;
 /** @type {Record<string, string>} The health codes whose own words are not plain. */
 const HEALTH_LABELS = {
-  sync_off: "Sync is off", upload_only: "Only sending changes",
+  no_relay: "No relay in reach", sync_off: "Sync is off", upload_only: "Only sending changes",
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
   damaged_blocks: "Damaged data", lost_writes: "Changes were lost", missing_blocks: "Stuck on a missing change",
   upgrade_needs_relay: "Needs a relay to finish its upgrade",
@@ -80,14 +80,26 @@ function renderHealth(health) {
   setText("#health-action", health.action ?? "");
 }
 
-/** @param {number} count @param {string} adjective @returns {string} */
-const formatChangeCount = (count, adjective) => `${formatCount(count)} ${adjective} ${count === 1 ? "change" : "changes"}`;
+/** @type {{operation_count: number, is_exact: boolean} | undefined} The changes in the unreplicated writes, if the node has counted them. */
+let unsentSummary;
+
+/** A write is one save or one batch. @param {number} count @returns {string} */
+const formatWriteCount = (count) => `${formatCount(count)} ${count === 1 ? "write" : "writes"}`;
+
+/** @param {Status} status @returns {string} */
+function describeUnsentChanges(status) {
+  if (!unsentSummary?.operation_count) return `${formatWriteCount(status.unreplicated_blocks)} not sent`;
+  const { operation_count: count, is_exact: isExact } = unsentSummary;
+  return `${isExact ? "" : "At least "}${formatCount(count)} unsent ${count === 1 ? "change" : "changes"}`;
+}
 
 /** Writes in flight on a current node are routine, and would make the banner flicker. @param {Status} status */
 function renderUnsentChanges(status) {
-  findElement("#unsent").hidden = status.unreplicated_blocks === 0 || status.health.code === "current";
-  setText("#unsent strong", formatChangeCount(status.unreplicated_blocks, "unsent"));
-  setText("#unsent span", `This ${status.role} may have the only copy. Keep it connected; do not reset this ${status.role}.`);
+  const hasOnlyCopy = status.unreplicated_blocks > 0 && status.health.code !== "current";
+  findElement("#unsent").hidden = !hasOnlyCopy && (status.unconfirmed_blocks === 0 || status.health.code !== "no_relay");
+  setText("#unsent strong", hasOnlyCopy ? describeUnsentChanges(status) : `${formatWriteCount(status.unconfirmed_blocks)} not on a relay`);
+  setText("#unsent span", hasOnlyCopy ? `This ${status.role} may have the only copy. Keep it connected; do not reset this ${status.role}.`
+    : "Only tablets may have a copy. Connect one of them to a relay; do not reset this tablet.");
 }
 
 /** @param {Status} status */
@@ -96,9 +108,9 @@ function renderCatchUp(status) {
   if (status.snapshot_bytes > 0) {
     parts.push(`${formatBytes(status.snapshot_bytes)} of a snapshot received${status.snapshot_installing ? ", installing" : ""}`);
   } else if (status.lag_blocks > 0) {
-    parts.push(`${formatCount(status.lag_blocks)} to receive`);
+    parts.push(`${formatWriteCount(status.lag_blocks)} to receive`);
   }
-  if (status.unreplicated_blocks > 0) parts.push(`${formatCount(status.unreplicated_blocks)} to send`);
+  if (status.unreplicated_blocks > 0) parts.push(`${formatWriteCount(status.unreplicated_blocks)} to send`);
   findElement("#catch-up").hidden = parts.length === 0 || status.health.code === "current" || !status.peers.some((peer) => peer.connected);
   /** @type {HTMLProgressElement} */ (findElement("#catch-up-bar")).value = status.progress;
   parts.push(status.seconds_left < 0 ? "time left unknown" : `about ${formatDuration(Math.max(1, status.seconds_left))} left`);
@@ -175,7 +187,8 @@ function formatOtherAuthors({ authors, version_count: versionCount }) {
 function renderConflicts(summary) {
   const count = summary.conflicts.length;
   setText("#conflicts .summary", count === 0 ? "none"
-    : `${summary.truncated ? "more than " : ""}${count} ${count === 1 ? "record was" : "records were"} edited on several devices at once; saving a record again settles it`);
+    : `${summary.truncated ? "more than " : ""}${count} ${count === 1 ? "record was" : "records were"} edited on several devices at once. `
+      + "Read all edits first (dagkv get --conflicts, or dagkv versions), and save their combination with --if-versions. A plain save can discard an edit.");
   renderTable("#conflicts", [
     { title: "Record", className: "identifier wrap", format: (conflict) => conflict.key },
     { title: "Version shown", format: (conflict) => conflict.authors[0] },
