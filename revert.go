@@ -70,6 +70,7 @@ func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[Reve
 		r.chains, r.purges = make(map[string]writeChain), make(map[string][]keyPurge)
 		r.followedPurges, r.ancestry.bitIndexes = make(map[string]*big.Int), make(map[uint64]int)
 		r.hasReliableTimes = make(map[block.Writer]bool)
+		r.raceGuard = n.newRaceGuard(ctx)
 		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(RevertResult{}, err)
@@ -84,6 +85,8 @@ type reverter struct {
 	prefix  []byte
 	// checkCanceled fails once the context of the call or the run has ended.
 	checkCanceled func() error
+	// raceGuard is nil without a ticket. With one, the keys that were written after it are skipped.
+	raceGuard *store.RaceGuard
 	// keys are in the order of the log, so that consecutive ones share packs.
 	keys      []revertKey
 	isListed  map[string]bool
@@ -319,7 +322,7 @@ func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 
 // revertBatch reverts the next keys in one block.
 func (r *reverter) revertBatch(ctx context.Context) (results []RevertResult, err error) {
-	write := r.node.makeWrite(nil, time.Now())
+	write := r.node.makeWrite(nil, getWriteTime(ctx))
 	var resultIndexes []int
 	if err := r.node.useData(ctx, func() (err error) {
 		results, resultIndexes, err = r.planBatch(write)
@@ -404,6 +407,9 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	}
 	if len(live) == 0 && len(r.purges[string(key)]) == 0 {
 		return "", nil, errHistoryPruned
+	}
+	if slices.ContainsFunc(live, func(entry store.Entry) bool { return r.raceGuard.IsProtected(entry.Position, entry.Version.Time) }) {
+		return RevertEdited, nil, nil
 	}
 	if r.walk.store != replicaStore {
 		r.walk.source = nil

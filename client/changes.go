@@ -47,10 +47,17 @@ func (c *Client) History(ctx context.Context, key string, selection dagkv.Versio
 }
 
 // Revert is dagkv.Node.Revert. The node works ahead of the iteration, so after an error or a break it may have reverted further keys.
+// It skips the keys that are written after the start of the iteration, as dagkv.RevertEdited.
 func (c *Client) Revert(ctx context.Context, selection dagkv.RevertOptions, options ...Option) iter.Seq2[dagkv.RevertResult, error] {
-	query := url.Values{"author": {selection.Author}, "since": {selection.Since.UTC().Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(selection.DryRun)}}
-	withParameter("prefix", selection.Prefix)(query)
-	return readLines(ctx, c, call{method: http.MethodPost, path: "/v1/revert", query: query, options: options}, protocol.DecodeLines[dagkv.RevertResult])
+	return func(yield func(dagkv.RevertResult, error) bool) {
+		query := url.Values{"author": {selection.Author}, "since": {selection.Since.UTC().Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(selection.DryRun)}}
+		withParameter("prefix", selection.Prefix)(query)
+		if err := c.addStreamTicket(ctx, query); err != nil {
+			yield(dagkv.RevertResult{}, err)
+			return
+		}
+		readLines(ctx, c, call{method: http.MethodPost, path: "/v1/revert", query: query, options: options}, protocol.DecodeLines[dagkv.RevertResult])(yield)
+	}
 }
 
 func readLines[Line any](ctx context.Context, c *Client, request call, decode func(io.Reader, func(Line) bool) error) iter.Seq2[Line, error] {

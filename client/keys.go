@@ -94,12 +94,10 @@ func buildWriteCall(operations []dagkv.Operation) (call, error) {
 // A failed dial leaves lines unread. Otherwise Import waits for a Read of lines that is in progress, unless ctx has ended,
 // and starts none after it has returned. It closes an *io.PipeReader instead of waiting, so pass an input that may be idle as one.
 func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int, options ...Option) (int, error) {
-	ticket, err := c.fetchTicket(ctx)
-	if err != nil {
+	query := url.Values{}
+	if err := c.addStreamTicket(ctx, query); err != nil {
 		return 0, err
 	}
-	// The input cannot be repeated, so the grace period exempts the older edits that replicate during the import.
-	query := url.Values{protocol.TicketParameter: {ticket}, protocol.GracePeriodParameter: {"0"}}
 	if batchSize != 0 {
 		query.Set("batch_size", strconv.Itoa(batchSize))
 	}

@@ -40,6 +40,15 @@ func (c *Client) fetchTicket(ctx context.Context) (string, error) {
 	return response.Ticket, err
 }
 
+// addStreamTicket adds a new ticket to the query of an import or a revert. Neither is repeated,
+// so a grace period of 0 exempts the older edits that replicate during the call.
+func (c *Client) addStreamTicket(ctx context.Context, query url.Values) error {
+	ticket, err := c.fetchTicket(ctx)
+	query.Set(protocol.TicketParameter, ticket)
+	query.Set(protocol.GracePeriodParameter, "0")
+	return err
+}
+
 // writeAttempt is one request of a write.
 type writeAttempt struct {
 	// ticket was issued during the call. If it is empty, the attempt reuses the last response's ticket, or fetches one.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
@@ -79,7 +80,8 @@ func abandonWrite(t *testing.T, server *httpapitest.Server, write writeFunc, reu
 		held[0].URL.Host = target.Address
 		response, err := target.Client.HTTPClient.Do(held[0])
 		httpapitest.RequireNoError(t, err)
-		httpapitest.RequireNoError(t, response.Body.Close())
+		_, err = io.Copy(io.Discard, response.Body)
+		httpapitest.RequireNoError(t, errors.Join(err, response.Body.Close()))
 		return response.StatusCode
 	}
 }
@@ -122,6 +124,23 @@ func TestAbandonedWriteDoesNotOverwriteANewerOneAfterARestart(t *testing.T) {
 		t.Errorf("the abandoned write got the status %d, expected 409", statusCode)
 	}
 	expectDocument(t, server, `{"state":"newer"}`)
+}
+
+func TestAbandonedRevertDoesNotUndoANewerWrite(t *testing.T) {
+	server := httpapitest.StartServer(t, httpapitest.Config{})
+	httpapitest.RequireNoError(t, makeWrites("faulty")["put"](t.Context(), server.Client))
+	httpapitest.RequireNoError(t, makeApply(dagkv.Operation{Key: "b"})(t.Context(), server.Client))
+	deliver := abandonWrite(t, server, func(ctx context.Context, c *client.Client) error {
+		for _, err := range c.Revert(ctx, dagkv.RevertOptions{Author: server.Node.Status().Name, Since: time.Now().Add(-time.Hour)}) {
+			return err
+		}
+		return nil
+	}, false)
+	httpapitest.RequireNoError(t, makeWrites("newer")["put"](t.Context(), server.Client))
+	deliver(server)
+	expectDocument(t, server, `{"state":"newer"}`)
+	_, err := server.Client.Get(t.Context(), "b")
+	expectError(t, err, dagkv.ErrNotFound)
 }
 
 func TestAbandonedWriteIsDatedBeforeALaterWrite(t *testing.T) {

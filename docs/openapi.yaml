@@ -314,6 +314,9 @@ paths:
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/TicketAge"
+        - $ref: "#/components/parameters/GracePeriod"
       responses:
         "200":
           description: One key per line. A failure in mid-stream sends an error line and aborts the response.

@@ -23,4 +23,6 @@ That is late by at most one round trip, for which a canceled call also waits. A 
 **Imports** cannot repeat their input. With the position alone, any old edit that replicates would stop them, so they also compare times, without a grace period. Each block is dated at the start of the import.
 A newer write from a clock that is behind by more than the import's age is therefore not protected from it.
 
+**A revert** would undo what its author writes after the abandonment. It has the ticket of an import, and skips those keys.
+
 **What stays.** The checks of the socket protect clients without tickets, such as curl: `TestWriteAbandonedInListenBacklogIsNotSaved` and `TestAbandonedImportWithUnsentBodyIsNotSaved` need them.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 // cursorMemoryFactor is the memory of a feed's heads per byte of its cursor: the text, and two copies each of the parsed cursor and the traversal.
@@ -97,6 +98,10 @@ func (s *Server) handleRevert(x *exchange) error {
 	if options.Since, err = protocol.ParseSince(x.query.Get("since"), time.Now()); err != nil {
 		return err
 	}
+	start, err := x.parseStart(0)
+	if err != nil {
+		return err
+	}
 	lease, err := x.reserve(s.maintenanceSlots, 1)
 	if err != nil {
 		return err
@@ -104,6 +109,9 @@ func (s *Server) handleRevert(x *exchange) error {
 	defer lease.Release()
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
+	if start.IsFromClient {
+		ctx = remotecall.WithStart(ctx, start)
+	}
 	x.Header().Set("Content-Type", contentTypeJSONLines)
 	writer := &chunkWriter{exchange: x}
 	for result, err := range s.node.Revert(ctx, options) {

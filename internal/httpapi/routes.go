@@ -71,7 +71,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/changes", accessFull, methods{get: s.handleChanges, post: s.handleLongCursor},
 			[]string{"since", "prefix", "limit", "follow", "gaps", "raw"}},
 		{"/v1/history/{key}", accessFull, methods{get: s.withStreamLease(s.handleKeyHistory)}, []string{"start_after", "limit"}},
-		{"/v1/revert", accessFull, methods{post: s.handleRevert}, []string{"author", "since", "prefix", "dry_run"}},
+		{"/v1/revert", accessFull, methods{post: s.handleRevert}, append([]string{"author", "since", "prefix", "dry_run"}, ticketParameters...)},
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
 		{"/v1/until-current", accessFull, methods{get: s.handleWaitUntilCurrent}, nil},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
