@@ -18,6 +18,8 @@ import (
 const (
 	importGroupBytes      = 1 << 20
 	importGroupOperations = 2048
+	// maxUnlimitedImportBlocks of one commit cannot date a key beyond store.MaxClockLead, so they skip the check of the version rate.
+	maxUnlimitedImportBlocks = 200
 )
 
 // Import writes operations in order, batchSize of them per block, or fewer where MaxBatchBytes or a patch of a repeated key requires it.
@@ -128,10 +130,14 @@ func (im *importer) writeRows(ctx context.Context, rows []Operation, plan *impor
 			count, err = im.writePlan(ctx, plan)
 		}
 		im.saved, rows = im.saved+count, rows[count:]
-		if err == nil {
+		switch {
+		case err == nil:
 			err = plan.failure
-		} else if errors.Is(err, ErrConditionFailed) {
+		case errors.Is(err, ErrConditionFailed):
 			err = nil
+		case errors.Is(err, store.ErrVersionRate):
+			err = nil
+			time.Sleep(time.Millisecond) // That frees one version, if other calls have caused the lead.
 		}
 		if err != nil || len(rows) == 0 {
 			return err
@@ -142,6 +148,13 @@ func (im *importer) writeRows(ctx context.Context, rows []Operation, plan *impor
 // writePlan returns the number of rows before the first write that has failed.
 func (im *importer) writePlan(ctx context.Context, plan *importPlan) (rowCount int, err error) {
 	im.ownBlocks.pending = plan.putWrites
+	// The blocks of one key follow its newest version by 1 ms each, which may be from the end of the wait for their reservations.
+	for i := 0; i < len(plan.writes) && len(plan.writes) > maxUnlimitedImportBlocks; i++ {
+		write := plan.writes[i]
+		for j := range write.Operations {
+			write.LimitedKeys = append(write.LimitedKeys, string(write.Operations[j].Key))
+		}
+	}
 	err = im.node.useData(ctx, func() error {
 		err := im.node.writeToStore(ctx, im.raceGuard, plan.writes)
 		if failed := slices.IndexFunc(plan.writes, func(write *store.Write) bool { return write.Err != nil }); failed >= 0 {

@@ -168,3 +168,33 @@ func (c doneHookContext) Done() <-chan struct{} {
 	c.onDone()
 	return c.Context.Done()
 }
+
+func TestImportAfterANewerVersionDoesNotDateItsKeyAhead(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	operations := slices.Repeat([]dagkv.Operation{{Key: "meter", Value: []byte("imported")}}, 2000)
+	// The import waits for about 1.9 s before its commit.
+	startTime, putNewerVersion := time.Now(), sync.OnceFunc(func() {
+		requireNoError(t, node.ApplyAt([]dagkv.Operation{{Key: "meter", Value: []byte("newer")}}, time.Now()))
+	})
+	ctx := delayingContext{t.Context(), func() {
+		if time.Since(startTime) > time.Second {
+			putNewerVersion()
+		}
+	}}
+	result := make(chan error, 1)
+	go func() {
+		_, err := node.Import(ctx, yieldOperations(operations, nil), 1)
+		result <- err
+	}()
+	var maxLead time.Duration
+	waitUntil(t, "the import has ended", func() bool {
+		if versions, err := node.Versions(t.Context(), "meter"); err == nil {
+			maxLead = max(maxLead, time.Until(versions[0].Time))
+		}
+		return len(result) > 0
+	})
+	if requireNoError(t, <-result); maxLead > 500*time.Millisecond {
+		t.Errorf("the key was dated %v ahead, expected at most 500ms", maxLead)
+	}
+	requireValue(t, node, "meter", "imported")
+}
