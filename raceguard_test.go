@@ -175,14 +175,15 @@ func TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps(t *testing.T) {
 		expectedError    error
 		expectedDocument string
 	}{
-		"put":                     {[]writeFunc{makeStatusPut("newer")}, dagkv.ErrBusy, `{"status":"newer"}`},
-		"put of the same value":   {[]writeFunc{makeStatusPut("open")}, dagkv.ErrBusy, `{"status":"open"}`},
-		"import":                  {[]writeFunc{importExport}, dagkv.ErrBusy, `{"status":"newer","added":1}`},
-		"put of a patched draft":  {[]writeFunc{copyDraft}, dagkv.ErrBusy, `{"note":"newer"}`},
-		"put of a future stamp":   {[]writeFunc{putFutureStamp}, dagkv.ErrBusy, `{"status":"newer","added":1}`},
-		"put before a patch":      {[]writeFunc{makeStatusPut("newer"), patchNote}, dagkv.ErrBusy, `{"status":"newer","note":"newer"}`},
-		"put after a patch":       {[]writeFunc{patchNote, makeStatusPut("newer")}, dagkv.ErrBusy, `{"status":"newer","note":"newer"}`},
-		"patches of other member": {[]writeFunc{patchNote, patchNote}, nil, `{"status":"delayed","note":"newer"}`},
+		"put":                      {[]writeFunc{makeStatusPut("newer")}, dagkv.ErrBusy, `{"status":"newer"}`},
+		"put of the same value":    {[]writeFunc{makeStatusPut("open")}, dagkv.ErrBusy, `{"status":"open"}`},
+		"import":                   {[]writeFunc{importExport}, dagkv.ErrBusy, `{"status":"newer","added":1}`},
+		"put of a patched draft":   {[]writeFunc{copyDraft}, dagkv.ErrBusy, `{"note":"newer"}`},
+		"put of a future stamp":    {[]writeFunc{putFutureStamp}, dagkv.ErrBusy, `{"status":"newer","added":1}`},
+		"put before a patch":       {[]writeFunc{makeStatusPut("newer"), patchNote}, dagkv.ErrBusy, `{"status":"newer","note":"newer"}`},
+		"put after a patch":        {[]writeFunc{patchNote, makeStatusPut("newer")}, dagkv.ErrBusy, `{"status":"newer","note":"newer"}`},
+		"put identical to a patch": {[]writeFunc{patchNote, makeStatusPut("open")}, dagkv.ErrBusy, `{"status":"open","note":"newer"}`},
+		"patches of other member":  {[]writeFunc{patchNote, patchNote}, nil, `{"status":"delayed","note":"newer"}`},
 	} {
 		for suffix, isPruned := range map[string]bool{"": false, ", pruned": true} {
 			t.Run(name+suffix, func(t *testing.T) {
