@@ -144,7 +144,7 @@ func (u *UnplacedPass) GetFirstNumber() uint64 { return u.first }
 
 // ObserveMerge makes another pass due if a kept block waits for a block of merged.
 func (u *UnplacedPass) ObserveMerge(merged *pack.Pack) {
-	if len(u.awaited) > 0 && !u.hasMergedAwaited {
+	if !u.awaited.isEmpty() && !u.hasMergedAwaited {
 		u.hasMergedAwaited = slices.ContainsFunc(merged.Hashes(), u.awaited.mayContain)
 	}
 }
