@@ -130,6 +130,26 @@ func TestConflictPersistsUntilAConditionalPatchNamesIt(t *testing.T) {
 	expectDocument(t, mergeValues(t, stored), `{"status":"open","eta":1}`, "")
 }
 
+func TestLoserCannotWinThroughAVersionThatHasNotOverriddenIt(t *testing.T) {
+	loser, winner := patchValues(t, Dot{1, 200}, makePatch(`{"a":1}`), `{}`), patchValues(t, Dot{2, 300}, makePatch(`{"a":2}`), `{}`)
+	// The clock of the third writer is slow.
+	replaced, unrelated := patchValues(t, Dot{3, 100}, makePatch(`{"a":3}`), winner, loser), patchValues(t, Dot{4, 400}, makePatch(`{"b":4}`), loser)
+	expectDocument(t, mergeValues(t, unrelated, replaced), `{"a":3,"b":4}`, "/a=1")
+}
+
+func TestRevertLetsAConcurrentEditWinWithoutAConflict(t *testing.T) {
+	const base = `{"a":0}`
+	good, faulty := patchValues(t, Dot{1, 100}, makePatch(`{"a":1}`), base), patchValues(t, Dot{2, 200}, makePatch(`{"a":2}`), base)
+	repeated := patchValues(t, Dot{2, 300}, makePatch(`{"a":3}`), faulty, good)
+	reversion := Reversion{Document: mergeValues(t, repeated)}
+	reversion.Undo(mergeValues(t, repeated), mergeValues(t, faulty, good))
+	reversion.Undo(mergeValues(t, faulty), mergeValues(t, base))
+	reversion.Exclude(mergeValues(t, good))
+	reversion.Exclude(mergeValues(t, base))
+	requireNoError(t, reversion.Finish(Dot{3, 400}))
+	expectDocument(t, reversion.Document, `{"a":1}`, "")
+}
+
 func TestConflictsOfOneLeafAreTruncated(t *testing.T) {
 	var versions, expected []string
 	for i := range uint64(maxOverriddenEntries + 4) {
