@@ -13,7 +13,10 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/documenttest"
 )
 
-var seedCount = flag.Uint64("seeds", 300, "the number of histories of TestRandomHistories")
+var (
+	seedCount = flag.Uint64("seeds", 300, "the number of histories of TestRandomHistories")
+	firstSeed = flag.Uint64("first-seed", 0, "the first of those seeds")
+)
 
 // modelVersion is one version of the key. Its value is nil for a tombstone.
 type modelVersion struct {
@@ -198,8 +201,12 @@ func newModelFleet(t *testing.T, deviceCount int, seed uint64) *modelFleet {
 }
 
 func TestRandomHistories(t *testing.T) {
-	for seed := range *seedCount {
+	runHistory := func(seed uint64) {
 		deviceCount := 2 + int(seed/12%4)
 		documenttest.RunHistory(t, newModelFleet(t, deviceCount, seed), deviceCount, 60, seed)
+	}
+	runHistory(10307) // A revert rewrites an object whose {} has lost and is visible again.
+	for seed := range *seedCount {
+		runHistory(*firstSeed + seed)
 	}
 }

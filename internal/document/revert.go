@@ -206,7 +206,8 @@ func rewriteNode(n *node, dot Dot) {
 			visible.value = []byte("{}")
 		}
 	}
-	b.removeEntries(func(e *entry) bool { return !e.isConflict })
+	// An entry that agrees with the document only through its descendants or an ancestor stays, since it may conflict later.
+	b.removeEntries(func(e *entry) bool { return hasVisible && !e.isConflict })
 	for i := range b.entries {
 		e := &b.entries[i]
 		if e.isOverridden = true; e.isRestored {
