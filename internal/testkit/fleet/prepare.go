@@ -95,7 +95,7 @@ func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory str
 		return err
 	}
 	api := newAPIClient(seed.Config)
-	if err := api.importKeys(ctx, newGenerator(s, 0, 1, 0), 0, s.DatasetKeys, s.DatasetBatchSize); err != nil {
+	if err := api.importKeys(ctx, newGenerator(s, 0, 1, 0), 0, s.DatasetKeys, s.DatasetBatchSize, false); err != nil {
 		return fmt.Errorf("import the initial dataset: %w", err)
 	}
 	api.transport.CloseIdleConnections()
@@ -127,8 +127,8 @@ func finishDeferredWork(ctx context.Context, seed *nodeprocess.Node, keyCount in
 	}
 }
 
-// importKeys imports keyCount work orders from firstKeyIndex on, batchSize per block.
-func (c *apiClient) importKeys(ctx context.Context, generator *workload.Generator, firstKeyIndex, keyCount, batchSize int) error {
+// importKeys imports keyCount work orders from firstKeyIndex on, batchSize per block. With overwrites, it also writes a value that its key has.
+func (c *apiClient) importKeys(ctx context.Context, generator *workload.Generator, firstKeyIndex, keyCount, batchSize int, overwrites bool) error {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
@@ -142,7 +142,11 @@ func (c *apiClient) importKeys(ctx context.Context, generator *workload.Generato
 		writer.CloseWithError(errors.Join(err, buffered.Flush()))
 	}()
 	var response struct{ Imported int }
-	err := c.sendJSONRequest(ctx, http.MethodPost, fmt.Sprintf("/v1/import?batch_size=%d", batchSize), reader, &response)
+	path := fmt.Sprintf("/v1/import?batch_size=%d", batchSize)
+	if overwrites {
+		path += "&overwrite=true"
+	}
+	err := c.sendJSONRequest(ctx, http.MethodPost, path, reader, &response)
 	if err == nil && response.Imported != keyCount {
 		return fmt.Errorf("the node imported %d keys, expected %d", response.Imported, keyCount)
 	}

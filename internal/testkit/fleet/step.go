@@ -248,7 +248,7 @@ func (r *runner) importChain(ctx context.Context, s stepRun, n *node) error {
 		for keyCount := int(cmp.Or(s.Keys, s.Blocks)); first < last; {
 			count := min(last-first, keyCount-first%keyCount)
 			keyIndex := firstKeyIndex + first%keyCount
-			if err := n.api.importKeys(ctx, newGenerator(r.Scenario, uint64(keyIndex), 1, first/keyCount), keyIndex, count, 1); err != nil {
+			if err := n.api.importKeys(ctx, newGenerator(r.Scenario, uint64(keyIndex), 1, first/keyCount), keyIndex, count, 1, first >= keyCount); err != nil {
 				return err
 			}
 			event := record.Event{Kind: record.KindImport, Node: n.Name, Count: uint64(count)}
