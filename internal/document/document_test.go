@@ -278,12 +278,12 @@ func TestRevertOfAStampOfAnEarlierReleaseRestoresItsLoser(t *testing.T) {
 		good   = `{"a":{"y":1},"b":{"x":0},"_dagkv":{"origin":3,"times":{"a":10}}}`
 		faulty = `{"a":{"x":2},"b":{"z":2},"_dagkv":{"origin":3,"times":{"a":20,"b":20}}}`
 	)
-	reversion := Reversion{Document: mergeValues(t, faulty, good)}
+	reversion := Reversion{Document: mergeValues(t, patchValues(t, Dot{2, 50}, makePatch(`{"b":{"later":3}}`), faulty, good))}
 	reversion.Undo(mergeValues(t, faulty), mergeValues(t, base))
 	reversion.Exclude(mergeValues(t, good))
 	reversion.Exclude(mergeValues(t, base))
 	requireNoError(t, reversion.Finish(Dot{1, 100}))
-	expectDocument(t, reversion.Document, `{"a":{"y":1},"b":{"x":0}}`, "")
+	expectDocument(t, reversion.Document, `{"a":{"y":1},"b":{"later":3,"x":0}}`, "")
 }
 
 func TestPutStartsANewOriginAndKeepsRanks(t *testing.T) {

@@ -25,7 +25,8 @@ func (r *Reversion) Undo(after, before *Document) {
 	for _, member := range after.members.All() {
 		if earlier := before.members.findMemberOrEmpty(member.name); !areCollapsedEqual(member, earlier) {
 			current := r.Document.members.ensureCopy(member)
-			r.undoNode(current, member, earlier, undoState{isUnedited: after.getContext(member).coversNode(current)})
+			hasLegacyEdit := member.dot.isLegacy() && member.dot != earlier.getLegacyDot() && current.containsEntry(func(e *entry) bool { return e.dot == member.dot })
+			r.undoNode(current, member, earlier, undoState{restoresOmitted: hasLegacyEdit || after.getContext(member).coversNode(current)})
 		}
 	}
 }
@@ -49,9 +50,9 @@ type undoState struct {
 	// hasWritten says that the version has added one, and hasUndone that the current document still had one of those, with the dot undone.
 	hasWritten, hasUndone bool
 	undone                Dot
-	// isUnedited says that the top-level member has no later edit. What the version dropped without an entry is then restored too,
-	// since an earlier release replaced objects whole.
-	isUnedited bool
+	// restoresOmitted says that the version's edit of the top-level member is still current. What it dropped without an entry is then
+	// restored too, since an earlier release replaced objects whole.
+	restoresOmitted bool
 }
 
 func (s *undoState) addState(other undoState) {
@@ -80,7 +81,7 @@ func (r *Reversion) undoNode(current, after, before *node, state undoState) undo
 			state.addState(r.undoNode(b.children.ensureCopy(child), child, earlier, above))
 		}
 	}
-	if state.hasUndone || state.isUnedited && !state.hasWritten {
+	if state.hasUndone || state.restoresOmitted && !state.hasWritten && len(b.entries) == 0 {
 		r.restoreEntries(b, afterBranch, beforeBranch, state)
 	}
 	return state
