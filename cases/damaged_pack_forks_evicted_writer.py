@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A tablet writes orders, and the office later deletes or overwrites them. The tablet is restarted 20 times, and the relay's retention prunes its history. One bit then flips
-in the pack file with the last write of the first run, and in each copy of the index catalog. The rebuild must mark no fork, and must not reissue confirmed writes.
+in the pack file with the last write of the first run, and in each copy of the index catalog. The rebuild must not repeat confirmed writes.
 
 Nothing is cloned or restored, and no two writes are concurrent. The tablet has joined by snapshot. TEST_CONTROL=1 leaves the pack file intact."""
 import os, sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The relay finds a fork while a tablet has a quarter of its snapshot of 6.6 MB. The tablet may discard that quarter, but must not also receive the rest twice.
+"""The relay merges a second branch of one writer while a tablet has a quarter of its snapshot of 6.6 MB. The tablet may discard that quarter, but must not also receive the rest twice.
 
 A history import supplies the two branches of the cloned writer. TEST_CONTROL=1 imports both before the download.
 """
@@ -37,5 +37,5 @@ require(poll_until(lambda: tablet.get_status()["snapshot_bytes"] > STATE_BYTES /
 if not IS_CONTROL:
     import_branch("second")
 wait_for_convergence([relay, tablet], 90)
-require(tablet.get_status()["forked_writers"] == 1, "set-up: the tablet knows no fork")
+wait_until(lambda: tablet.get("first")[0] == tablet.get("second")[0] == 200, 60, "the tablet has the writes of both branches")
 finish_check([] if link.byte_count <= 1.6 * STATE_BYTES else [f"the tablet has received {link.byte_count / STATE_BYTES:.2f} times the state, expected at most 1.6"])

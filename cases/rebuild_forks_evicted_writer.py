@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A tablet writes orders, and the office later deletes or overwrites them. The tablet is restarted 20 times, with one write in each run, and the relay's retention prunes its history.
-One bit then flips in each copy of the tablet's index catalog. The rebuild must mark no fork, and must not reissue the writes that the relay has had all along.
+One bit then flips in each copy of the tablet's index catalog. The rebuild must not repeat the writes that the relay has had all along.
 
 Nothing is cloned or restored, and no two writes are concurrent. The tablet has joined by snapshot. TEST_CONTROL=1 restarts it 5 times."""
 import os, sys
