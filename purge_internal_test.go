@@ -17,6 +17,7 @@ func (n *Node) PurgeTombstones() (err error) {
 	if write.Operations, _, err = n.store.FindPurges(nil, n.store.View().End); err != nil || len(write.Operations) == 0 {
 		return err
 	}
+	write.PurgeSigner = n.credentials
 	return n.store.Write(write)
 }
 

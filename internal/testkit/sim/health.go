@@ -78,7 +78,11 @@ type acknowledgedWrite struct {
 }
 
 func (n *node) dropReplicatedWrites() {
-	n.observed.unreplicatedWrites = slices.DeleteFunc(n.observed.unreplicatedWrites, func(write acknowledgedWrite) bool { return n.isReplicated(write.block) })
+	n.observed.unreplicatedWrites = slices.DeleteFunc(n.observed.unreplicatedWrites, func(write acknowledgedWrite) bool {
+		isReplicated := n.isReplicated(write.block)
+		n.observed.replicatedAsState.SetTo(write.block.index, isReplicated && !n.hasOtherHolder(write.block))
+		return isReplicated
+	})
 }
 
 func (n *node) checkUploadLag() {

@@ -166,6 +166,9 @@ func (n *node) checkOwnWrites() {
 	salvage.hasReportedLoss = loss.LostCount > 0
 	// No node can get the blocks that were destroyed or carried, or their descendants.
 	abandoned := &bitset.BitSet{}
+	for index := range observed.replicatedAsState.Difference(observed.visible).EachSet() {
+		abandoned.SetTo(index, !n.hasOtherHolder(w.model.blocks[index]))
+	}
 	observed.unreplicatedWrites = slices.DeleteFunc(observed.unreplicatedWrites, func(write acknowledgedWrite) bool {
 		return abandoned.SetTo(write.block.index, !observed.visible.Test(write.block.index)).Test(write.block.index)
 	})
