@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -128,6 +130,26 @@ func TestConflictPersistsUntilAConditionalPatchNamesIt(t *testing.T) {
 	expectDocument(t, mergeValues(t, stored), `{"status":"open","eta":1}`, "")
 }
 
+func TestLoserCannotWinThroughAVersionThatHasNotOverriddenIt(t *testing.T) {
+	loser, winner := patchValues(t, Dot{1, 200}, makePatch(`{"a":1}`), `{}`), patchValues(t, Dot{2, 300}, makePatch(`{"a":2}`), `{}`)
+	// The clock of the third writer is slow.
+	replaced, unrelated := patchValues(t, Dot{3, 100}, makePatch(`{"a":3}`), winner, loser), patchValues(t, Dot{4, 400}, makePatch(`{"b":4}`), loser)
+	expectDocument(t, mergeValues(t, unrelated, replaced), `{"a":3,"b":4}`, "/a=1")
+}
+
+func TestRevertLetsAConcurrentEditWinWithoutAConflict(t *testing.T) {
+	const base = `{"a":0}`
+	good, faulty := patchValues(t, Dot{1, 100}, makePatch(`{"a":1}`), base), patchValues(t, Dot{2, 200}, makePatch(`{"a":2}`), base)
+	repeated := patchValues(t, Dot{2, 300}, makePatch(`{"a":3}`), faulty, good)
+	reversion := Reversion{Document: mergeValues(t, repeated)}
+	reversion.Undo(mergeValues(t, repeated), mergeValues(t, faulty, good))
+	reversion.Undo(mergeValues(t, faulty), mergeValues(t, base))
+	reversion.Exclude(mergeValues(t, good))
+	reversion.Exclude(mergeValues(t, base))
+	requireNoError(t, reversion.Finish(Dot{3, 400}))
+	expectDocument(t, reversion.Document, `{"a":1}`, "")
+}
+
 func TestConflictsOfOneLeafAreTruncated(t *testing.T) {
 	var versions, expected []string
 	for i := range uint64(maxOverriddenEntries + 4) {
@@ -156,11 +178,41 @@ func TestCounters(t *testing.T) {
 }
 
 // A process that is cloned with its memory continues its writer twice.
-func TestLastEditOfALiveVersionIsNeverDropped(t *testing.T) {
+func TestEditsOfAClonedWriterAreReported(t *testing.T) {
 	base := patchValues(t, Dot{1, 100}, PatchOptions{Object: []byte(`{"a":0}`), Add: map[string]int64{"/n": 2}}, `{}`)
 	first := patchValues(t, Dot{1, 200}, PatchOptions{Object: []byte(`{"a":1,"b":1}`), Add: map[string]int64{"/n": 3}}, base)
+	first = patchValues(t, Dot{1, 250}, makePatch(`{"c":1}`), first)
 	second := patchValues(t, Dot{1, 300}, PatchOptions{Object: []byte(`{"a":2}`), Add: map[string]int64{"/n": 7}}, base)
-	expectDocument(t, mergeValues(t, second, first), `{"n":9,"a":2,"b":1}`, "/a=1 /n+5")
+	expectDocument(t, mergeValues(t, second, first), `{"n":9,"a":2,"b":1,"c":1}`, "/a=1 /n+5")
+}
+
+func TestKnownFaultEditOfAClonedWriterIsDroppedBehindAnotherPatch(t *testing.T) {
+	base := patchValues(t, Dot{1, 100}, makePatch(`{"a":0}`), `{}`)
+	first := patchValues(t, Dot{2, 250}, makePatch(`{"b":1}`), patchValues(t, Dot{1, 200}, makePatch(`{"a":1}`), base))
+	merged := mergeValues(t, patchValues(t, Dot{1, 300}, makePatch(`{"a":2}`), base), first)
+	knownfault.ExpectFailure(t, merged.CountConflicts() == 1, "the edit of the other copy is neither visible nor reported")
+}
+
+// BenchmarkMergeOfACounter reads a counter to which each of 1,000 offline devices has added.
+func BenchmarkMergeOfACounter(b *testing.B) {
+	add := PatchOptions{Add: map[string]int64{"/n": 1}}
+	for _, earlierCount := range []uint64{0, 3000} {
+		base, versions := mergeValues(b, `{}`), []string{}
+		patch, err := ParsePatch(add)
+		for writer := uint64(1); writer <= earlierCount && err == nil; writer++ {
+			_, err = base.Apply(patch, Dot{writer * 0x9e3779b97f % legacyWriter, 100}, false)
+		}
+		stored, encodeError := base.EncodeStored(maxStoredBytes)
+		requireNoError(b, errors.Join(err, encodeError))
+		for writer := range uint64(1000) {
+			versions = append(versions, patchValues(b, Dot{(writer + 5000) * 0x9e3779b97f % legacyWriter, 200}, add, string(stored)))
+		}
+		b.Run(fmt.Sprint(earlierCount, "-earlier-writers"), func(b *testing.B) {
+			for b.Loop() {
+				mergeValues(b, versions...).EncodeObject()
+			}
+		})
+	}
 }
 
 func TestWriterContinuesOnlyAfterItsOwnLastEdit(t *testing.T) {
@@ -226,12 +278,12 @@ func TestRevertOfAStampOfAnEarlierReleaseRestoresItsLoser(t *testing.T) {
 		good   = `{"a":{"y":1},"b":{"x":0},"_dagkv":{"origin":3,"times":{"a":10}}}`
 		faulty = `{"a":{"x":2},"b":{"z":2},"_dagkv":{"origin":3,"times":{"a":20,"b":20}}}`
 	)
-	reversion := Reversion{Document: mergeValues(t, faulty, good)}
+	reversion := Reversion{Document: mergeValues(t, patchValues(t, Dot{2, 50}, makePatch(`{"b":{"later":3}}`), faulty, good))}
 	reversion.Undo(mergeValues(t, faulty), mergeValues(t, base))
 	reversion.Exclude(mergeValues(t, good))
 	reversion.Exclude(mergeValues(t, base))
 	requireNoError(t, reversion.Finish(Dot{1, 100}))
-	expectDocument(t, reversion.Document, `{"a":{"y":1},"b":{"x":0}}`, "")
+	expectDocument(t, reversion.Document, `{"a":{"y":1},"b":{"later":3,"x":0}}`, "")
 }
 
 func TestPutStartsANewOriginAndKeepsRanks(t *testing.T) {

@@ -26,13 +26,22 @@ type migrationState struct {
 	failure atomic.Pointer[error]
 }
 
-// GetMigrationError returns why the migration from an earlier format is unfinished, or nil. The store then serves reads and local writes,
-// and must not exchange blocks or state. Maintenance repeats the migration.
+// GetMigrationError returns why the migration from an earlier format is unfinished, or nil. The store then serves reads and local writes, and
+// exchanges blocks, so that a full tablet can upload and prune. It neither installs nor serves a state. Maintenance repeats the migration.
 func (s *Store) GetMigrationError() error {
 	if err := s.migration.failure.Load(); err != nil && s.migration.isDue.Load() {
 		return *err
 	}
 	return nil
+}
+
+// CheckStateIsMigrated fails while the state may lack names or have ambiguous dots. A damaged index must still pass its state on,
+// since the migration awaits its rebuild.
+func (s *Store) CheckStateIsMigrated() error {
+	if s.HasDamagedIndex() {
+		return nil
+	}
+	return s.GetMigrationError()
 }
 
 // migrate finishes the migration if it is due.
@@ -51,7 +60,7 @@ func (s *Store) migrate(ctx context.Context) error {
 		err = run.Directory.OverwriteFormat(layout.MakeFormatText())
 	}
 	if err != nil {
-		err = fmt.Errorf("%w: the upgrade of the data directory is unfinished, so this node does not sync: %w", ErrStorage, err)
+		err = fmt.Errorf("%w: the upgrade of the data directory is unfinished, so this node exchanges no snapshots: %w", ErrStorage, err)
 		s.migration.failure.Store(&err)
 		s.background.requestMaintenance()
 		return err
@@ -70,6 +79,10 @@ func (s *Store) newMigration() *migration.Migration {
 
 // adoptEarlierWrites enters the local writes of an earlier store format in an empty journal.
 func (s *Store) adoptEarlierWrites(ctx context.Context) error {
+	if earlier := s.frontier.Earlier.Ranges; len(earlier) > 0 {
+		first, _ := s.ReadLink(earlier[0].First) // An unreadable block counts as one without a dot.
+		s.own.hasDotlessWrites.Store(first.Dot.IsLegacy())
+	}
 	if !s.migration.isDue.Load() || s.journal.GetProgress().LastNumber > 0 {
 		return nil
 	}

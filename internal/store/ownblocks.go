@@ -27,6 +27,8 @@ type ownBlocks struct {
 	// areMerged says that the store has merged every run that is not carried. That lasts, since it merges each new block.
 	areMerged     atomic.Bool
 	unmergedCount atomic.Uint64
+	// hasDotlessWrites says that View.earlierWrites starts with a block that the journal cannot number.
+	hasDotlessWrites atomic.Bool
 	// refillMutex guards the rest. unreadable are the missing blocks that the last refillJournal has not found in the log.
 	refillMutex      sync.Mutex
 	unreadable       []journal.Span

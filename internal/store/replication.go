@@ -34,7 +34,7 @@ func (r *Replication) CountPositions() (count uint64) {
 // makeReplication does no I/O.
 func (s *Store) makeReplication(view *View) Replication {
 	r := s.locateUnreplicated(view)
-	if len(view.earlierWrites) > 0 {
+	if len(view.earlierWrites) > 0 && (r.UnreplicatedCount > 0 || s.own.hasDotlessWrites.Load()) {
 		// The migration may need a prune, and has yet to carry the writes without a dot.
 		r.Unreplicated, r.ReplicatedEnd = slices.Concat(view.earlierWrites, r.Unreplicated), view.earlierWrites[0].First
 		if r.LastNumber == 0 {
@@ -92,7 +92,7 @@ func (s *Store) publishReplication() {
 	s.publishMutex.Lock()
 	defer s.publishMutex.Unlock()
 	current, progress := s.View(), s.journal.GetProgress()
-	if current.Replication.Progress == *progress && current.Replication.UnmergedCount == min(s.own.unmergedCount.Load(), progress.UnreplicatedCount) {
+	if len(current.earlierWrites) == 0 && current.Replication.Progress == *progress && current.Replication.UnmergedCount == min(s.own.unmergedCount.Load(), progress.UnreplicatedCount) {
 		return
 	}
 	if progress.PeerNumber < current.Replication.PeerNumber {

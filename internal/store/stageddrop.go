@@ -17,19 +17,48 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	return droppedCount, nil
 }
 
-// carryAndDropStaging empties the staging area, after it has carried the result of isOwnWrite. The caller holds commitMutex.
+// carrierSpaceFactor is the disk space of a carrier over its size: it is in the log, in the journal and later in the index.
+const carrierSpaceFactor = localCopyCount + 1
+
+// carryAndDropStaging empties the staging area, after it has committed the result of visitStagedCarriers.
+// It fails before any change if they do not fit. The caller holds commitMutex.
 func (s *Store) carryAndDropStaging() error {
+	var byteCount int64
+	err := s.visitStagedCarriers(func(carriers []*block.Block) error {
+		for _, carrier := range carriers {
+			if isNeeded, err := s.changesState(carrier); err != nil {
+				return err
+			} else if isNeeded {
+				byteCount += int64(carrier.Size())
+			}
+		}
+		return nil
+	})
+	if err == nil && byteCount > 0 {
+		err = s.requireSpace(carrierSpaceFactor*byteCount, SpaceExhausted)
+	}
+	if err == nil {
+		err = s.visitStagedCarriers(func(carriers []*block.Block) error {
+			_, err := s.carryUnmerged(carriers)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return s.dropStaging()
+}
+
+// visitStagedCarriers passes the carriers of the staged blocks for which isOwnWrite holds.
+func (s *Store) visitStagedCarriers(visit func([]*block.Block) error) error {
 	for cursor := uint64(0); ; {
 		p, err := s.ReadStaged(&cursor)
-		if err != nil {
+		if p == nil || err != nil {
 			return err
-		}
-		if p == nil {
-			return s.dropStaging()
 		}
 		carriers, err := p.ListCarriers(func(i int) bool { return s.isOwnWrite(&p.Blocks[i]) })
 		if err == nil {
-			_, err = s.carryUnmerged(carriers)
+			err = visit(carriers)
 		}
 		if err != nil {
 			return err

@@ -86,6 +86,7 @@ type Session struct {
 	gaps              gapState
 	confirm           confirmState
 	counts            countState
+	backlog           backlogMeter
 	deliveries        deliveryCounter
 	device            deviceSession
 	lag               lagState
@@ -217,6 +218,7 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 		}
 	}
 	if s.sender.IsSending() {
+		s.announceBacklog(now)
 		if err := s.sender.ReadNextPart(); err != nil {
 			return nil, false, err
 		}
@@ -396,10 +398,6 @@ func (r *Replica) getDataset() block.ID {
 
 func (s *Session) checkDataset() error {
 	r := s.replica
-	// The rebuild of a damaged index, which the migration then awaits, needs the answers of peers.
-	if err := r.store.GetMigrationError(); err != nil && !r.store.HasDamagedIndex() {
-		return err
-	}
 	switch dataset := r.getDataset(); {
 	case s.hello.Genesis == block.ID{} || s.hello.Genesis == dataset:
 	case r.store.View().End > 0:
