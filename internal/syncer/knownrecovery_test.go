@@ -24,7 +24,7 @@ func TestRebuiltCloneDoesNotReviveAnOverwrittenWrite(t *testing.T) {
 	tablet.restartWithRebuild()
 	network.connect(tablet, relay)
 	tablet.waitUntilReady()
-	network.maintainUntil(time.Minute, "the relay has both branches", func() bool { return relay.hasKey("own/0") && !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the relay has both branches", func() bool { return relay.hasKey("own/0") && !tablet.hasRetiredStore() })
 	if count := relay.countVersions("shared/0"); count != 1 {
 		t.Errorf("the overwritten key has %d versions, expected 1", count)
 	}

@@ -10,12 +10,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/retirement"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
+// getStoreDirectory returns the directory of the node's current store.
+func (n *testNode) getStoreDirectory() layout.Directory {
+	return retirement.FindCurrentDirectory(layout.Directory{FS: n.fs, Path: "data"})
+}
+
+// retireStore makes the next start of the closed node open a successor.
+func (n *testNode) retireStore() {
+	root := layout.Directory{FS: n.fs, Path: "data"}
+	generation, _, err := retirement.FindCurrent(root)
+	requireNoError(n.network.t, errors.Join(err, retirement.Retire(root, generation)))
+}
+
+func (n *testNode) hasRetiredStore() bool {
+	return n.store.NeedsCarry() || !n.store.Retired().IsEmpty()
+}
+
 func (n *testNode) restartWithRebuild() {
 	n.close()
-	requireNoError(n.network.t, fileutil.WriteFile(n.fs, "data/REBUILD", nil))
+	n.retireStore()
 	n.open()
 	n.SetSeedsTried()
 }
@@ -62,13 +80,11 @@ func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
 	// After the second rebuild, the blocks above the damage remain only as orphans.
 	tablet.restartWithRebuild()
 	tablet.restartWithRebuild()
-	if !tablet.store.HasOrphans() {
+	if !tablet.hasRetiredStore() {
 		t.Fatal("the rebuild left no orphans")
 	}
-	// The state arrives before the first pass over the orphans.
-	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
 	network.connect(tablet, neighbour)
-	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.hasRetiredStore() })
 	if !tablet.hasKey("key/19") || tablet.store.View().Horizon.End == 0 {
 		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
 	}

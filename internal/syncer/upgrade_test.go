@@ -186,7 +186,7 @@ func TestFormat1OrphansReviveNoOverwrittenValue(t *testing.T) {
 		tablet.restartWithRebuild()
 		network.connect(tablet, neighbour)
 		tablet.waitUntilReady()
-		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 		network.converge(time.Minute, "unsent")
 		tablet.requireStateOf(neighbour, "key/0", "key/19", overwrittenKey)
 		result, err := tablet.store.Verify(t.Context())

@@ -27,7 +27,7 @@ func TestSalvagedTabletDoesNotReissueFormat1WritesThatARelayHas(t *testing.T) {
 	tablet.restartWithRebuild()
 	network.connect(tablet, neighbour)
 	tablet.waitUntilReady()
-	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 	if versions := tablet.listVersions("key/9"); len(versions) != 1 {
 		t.Errorf("the overwritten key has the versions %v, expected one", versions)
 	}
@@ -59,7 +59,7 @@ func TestPrunedRelayAsksOtherRelaysAboutFormat1Orphans(t *testing.T) {
 		tablet.restartWithRebuild()
 		network.connect(tablet, witness)
 		tablet.waitUntilReady()
-		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.hasRetiredStore() })
 		if versions := tablet.listVersions("key/9"); len(versions) != 1 {
 			t.Errorf("with hasNeighbour = %t, the overwritten key has the versions %v, expected one", hasNeighbour, versions)
 		}
