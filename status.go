@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -47,6 +48,9 @@ func (n *Node) Status() Status {
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.BlockCount), Missing: []MissingBlock{},
 	}
+	if n.credentials.Role != identity.RoleRelay {
+		status.UnconfirmedBlocks = run.countUnconfirmedBlocks(&view.Replication)
+	}
 	download, upload := run.replica.GetBacklogs(time.Now())
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
@@ -85,8 +89,9 @@ func (n *Node) Status() Status {
 			Attempts: missing.Attempts, LastError: lastError, AnnouncedBy: missing.ReportedBy,
 		})
 	}
+	n.healthTimers.updateStatus(&status, sync.LacksRelayRoute, time.Now())
 	status.Health = DeriveHealth(status, time.Now())
-	n.estimateCatchUp(&status, sync.SnapshotFraction)
+	n.estimateCatchUp(&status, sync.SnapshotFraction, sync.BacklogBlockBytes)
 	return status
 }
 

@@ -105,7 +105,6 @@ func connectRestoredTablet(network *testNetwork) *testEnd {
 	tablet.writeAsClone("key", 2)
 	relay.copyLog(original)
 	tablet.restart()
-	network.connect(original, relay)
 	return network.connect(tablet, relay).peer
 }
 
@@ -113,8 +112,9 @@ func TestRestoredJournalIsConfirmed(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet := connectRestoredTablet(network).node
+	network.connect(network.nodes[2], network.nodes[0])
+	network.maintainFor(5 * time.Second)
 	network.converge(time.Minute, "key/4")
-	network.maintainFor(time.Second)
 	if tablet.countUnreplicated() > 0 {
 		t.Errorf("%d unreplicated writes, expected none", tablet.countUnreplicated())
 	}

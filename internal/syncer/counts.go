@@ -48,6 +48,7 @@ func (s *Session) requestCountRead() {
 func (s *Session) announceCounts(now time.Time, view *store.View) {
 	c := &s.counts
 	s.sendOtherRelay()
+	s.announceBurst(now, view)
 	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.request.Writers) == 0 {
 		return
 	}

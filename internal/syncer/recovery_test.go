@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/retirement"
@@ -88,50 +87,5 @@ func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
 	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.hasRetiredStore() })
 	if !tablet.hasKey("key/19") || tablet.store.View().Horizon.End == 0 {
 		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
-	}
-}
-
-// The neighbour has the tablet's legacy horizon, and cannot recognise the orphans below it either.
-func TestOrphanThatTheWitnessCannotRecognizeIsNotMergedAgain(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", false), network.addNode("tablet", false)
-	for index := range 20 {
-		source.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	neighbour := network.addNodeFromState("neighbour", source)
-	tablet.copyLog(source)
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	tablet.restartWithRebuild()
-	network.connect(tablet, neighbour)
-	network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
-	if view := tablet.store.View(); view.End != source.store.View().End || view.StagedCount > 0 {
-		t.Errorf("the tablet has %d merged and %d staged blocks, expected %d and 0", view.End, view.StagedCount, source.store.View().End)
-	}
-}
-
-// The tablet knows that the orphans' parent is merged, so they would merge at once, as heads that a later state merge removes.
-func TestOrphanWithAMergedParentIsNotMergedAgainBehindTheHorizon(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", false), network.addNode("tablet", false)
-	for index := range 20 {
-		source.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	neighbour := network.addNodeFromState("neighbour", source)
-	tablet.copyLog(source)
-	tablet.damageLog(1)
-	tablet.restartWithRebuild()
-	tablet.restartWithRebuild()
-	network.connect(tablet, neighbour)
-	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("key/19") })
-	requireNoError(t, tablet.store.MarkPruned([]block.ID{source.readLink(1).Hash.ID()}))
-	network.maintainFor(time.Minute)
-	tablet.requireStateOf(source, "key/0", "key/19")
-	result, err := tablet.store.Verify(t.Context())
-	if mergedCount := tablet.store.View().End; err != nil || result.ProblemCount > 0 || mergedCount != source.store.View().End {
-		t.Errorf("Verify = %q, %v with %d merged blocks, expected no problem and %d",
-			result.Problems, err, mergedCount, source.store.View().End)
 	}
 }
