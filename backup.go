@@ -30,9 +30,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	if err := n.useData(ctx, func() (err error) {
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()
-		if backup, err = n.store.StartCheckedBackup(ctx); err == nil {
-			n.replica.RecordExport()
-		}
+		_ = n.replica.SaveDevices() // A disk that refuses this must still give its backup, with rows that are a few seconds older.
+		backup, err = n.store.StartCheckedBackup(ctx)
 		return err
 	}); err != nil {
 		return err

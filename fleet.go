@@ -27,6 +27,9 @@ type FleetDevice struct {
 	Health             HealthCode `json:"health"`
 	// IsBlocked says that the device has refused data calls for 30 s, and waits for something that needs an operator.
 	IsBlocked bool `json:"is_blocked"`
+	// AwaitedCount counts the devices that a wiped or restored device waits for. AwaitedDevices has the first three of them.
+	AwaitedCount   uint64   `json:"awaited_count,omitempty"`
+	AwaitedDevices []string `json:"awaited_devices,omitempty"`
 	// NeedsUpgrade says that the device last connected with a protocol that this relay refuses.
 	NeedsUpgrade bool `json:"needs_upgrade"`
 	// Condition summarizes the other fields; see DeriveCondition.
@@ -51,6 +54,9 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 			Name: record.Name, Role: string(identity.RoleTablet), Version: report.Version, IsConnected: report.IsConnected, Relay: report.Reporter,
 			LastContact: report.LastContact.UTC(), LagBlocks: report.LagBlocks, UnreplicatedBlocks: report.UnreplicatedBlocks,
 			Health: deriveDeviceHealth(report, now), IsBlocked: report.IsBlocked, NeedsUpgrade: report.IsOutdated,
+		}
+		if report.AwaitedCount > 0 {
+			devices[i].AwaitedCount, devices[i].AwaitedDevices = report.AwaitedCount, report.ListAwaited()
 		}
 		if record.IsRelay {
 			devices[i].Role = string(identity.RoleRelay)
@@ -97,7 +103,9 @@ func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) 
 			}
 			return own
 		}
-		health := n.Status().Health
+		status := n.Status()
+		health := status.Health
+		own.SetAwaited(status.AwaitedDevices)
 		if !slices.Contains([]HealthCode{HealthCurrent, HealthOffline, HealthReconnecting, HealthSyncOff, HealthNoRelay}, health.Code) {
 			own.Health = string(health.Code)
 		}

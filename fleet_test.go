@@ -71,7 +71,9 @@ func TestWipedDeviceNamesTheRelayThatItWaitsFor(t *testing.T) {
 			t.Errorf("the health %q lacks %q", text, expected)
 		}
 	}
-	waitForDevice(t, near, "tablet", "is joining", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthJoining })
+	waitForDevice(t, near, "tablet", "is joining, and waits for the lost relay", func(device dagkv.FleetDevice) bool {
+		return device.Health == dagkv.HealthJoining && device.AwaitedCount == 1 && slices.Equal(device.AwaitedDevices, []string{"far"})
+	})
 	requireNoError(t, near.AddRevocation(fleet.authority.Revoke(t, "far")))
 	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
 }

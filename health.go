@@ -223,14 +223,14 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 		health.Action = missingBlockAction
 		if len(status.AwaitedDevices) > 0 {
 			health.Message += "; " + describeAwaitedDevices(status)
-			health.Action += " " + getAwaitedDevicesAction(status)
+			health.Action += " " + replacedDiskAction
 		}
 	case status.SnapshotBytes > 0 && !status.SnapshotSuspended:
 		health.Severity = SeverityInfo
 		health.Message += describeSnapshot(status)
 	case len(status.AwaitedDevices) > 0:
 		health.Message += describeAwaitedDevices(status)
-		health.Action = getAwaitedDevicesAction(status)
+		health.Action = replacedDiskAction
 	case status.UnrecoveredBlocks > 0 && makeBacklog(status.LagBlocks, status.LagBytes, status.LagSeconds) == readiness.Backlog{}:
 		health.Message += "it lacks " + formatCount(status.UnrecoveredBlocks, "block") + " that this device had shown, and no peer in reach has more"
 		health.Action = "Reconnect the devices that it last synced with. " + newDeviceAction
@@ -246,30 +246,11 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 
 func describeAwaitedDevices(status Status) string {
 	const maxNameCount = 10
-	var descriptions []string
-	for _, name := range status.AwaitedDevices[:min(len(status.AwaitedDevices), maxNameCount)] {
-		if slices.Contains(status.AwaitedFailingRelays, name) {
-			name += " (a storage error keeps it from saving uploads)"
-		} else if uploader := status.AwaitedUploaders[name]; uploader != "" {
-			name = "the upload from " + uploader + " to " + name
-		}
-		descriptions = append(descriptions, name)
-	}
-	names := strings.Join(descriptions, ", ")
+	names := strings.Join(status.AwaitedDevices[:min(len(status.AwaitedDevices), maxNameCount)], ", ")
 	if count := len(status.AwaitedDevices) - maxNameCount; count > 0 {
 		names += fmt.Sprintf(" and %d more", count)
 	}
 	return "this device has served data before, and waits for " + names + ", which may hold what it has shown"
-}
-
-func getAwaitedDevicesAction(status Status) string {
-	if len(status.AwaitedFailingRelays) > 0 {
-		return "Repair or replace the disk of " + status.AwaitedFailingRelays[0] + ", or revoke that relay (dagkv fleet revoke). " + newDeviceAction
-	}
-	if len(status.AwaitedUploaders) < len(status.AwaitedDevices) {
-		return replacedDiskAction
-	}
-	return "Wait for the upload, or give the uploading tablet a faster link. If the receiving device has gone down since, bring it back. " + newDeviceAction
 }
 
 func makeBacklog(blockCount uint64, byteCount int64, seconds float64) readiness.Backlog {

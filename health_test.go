@@ -30,17 +30,6 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		{Status{State: StateReady, Peers: connected, LagBlocks: 20, LagBytes: 20e6}, HealthCatchingUp, SeverityInfo, "20.0 MB"},
 		{Status{State: StateReady, Peers: connected, LagBlocks: 1, LagSeconds: 60}, HealthCatchingUp, SeverityInfo, "for 1m0s"},
 		{Status{State: StateJoining, Peers: connected, AwaitedDevices: []string{"depot-2", "depot-7"}}, HealthJoining, SeverityWarning, "waits for depot-2, depot-7,"},
-		{
-			Status{State: StateJoining, Peers: connected, AwaitedDevices: []string{"depot-2"}, AwaitedUploaders: map[string]string{"depot-2": "van-4"}},
-			HealthJoining, SeverityWarning, "waits for the upload from van-4 to depot-2,",
-		},
-		{
-			Status{
-				State: StateJoining, Peers: connected, AwaitedDevices: []string{"depot-2"},
-				AwaitedUploaders: map[string]string{"depot-2": "van-4"}, AwaitedFailingRelays: []string{"depot-2"},
-			},
-			HealthJoining, SeverityWarning, "waits for depot-2 (a storage error",
-		},
 		{Status{State: StateRecovering, Peers: connected, UnrecoveredBlocks: 3}, HealthRecovering, SeverityWarning, "lacks 3 blocks"},
 		{Status{State: StateRecovering, Peers: connected, UnrecoveredBlocks: 3, LagBlocks: 9}, HealthRecovering, SeverityInfo, "9 blocks behind"},
 		{Status{State: StateReady, Revoked: true, StorageError: "no space left"}, HealthRevoked, SeverityError, "revoked"},

@@ -31,9 +31,7 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	defer release()
 	var traversal *dag.Traversal
 	if err := n.useRun(run, func() (err error) {
-		if traversal, err = dag.NewTraversal(n.store, nil); err == nil {
-			n.replica.RecordExport()
-		}
+		traversal, err = dag.NewTraversal(n.store, nil)
 		return err
 	}); err != nil {
 		return err

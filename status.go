@@ -57,7 +57,6 @@ func (n *Node) Status() Status {
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
 	status.AwaitedDevices, status.UnrecoveredBlocks = append([]string{}, sync.AwaitedDevices...), sync.BlocksBelowMark
-	status.AwaitedUploaders, status.AwaitedFailingRelays = sync.AwaitedUploaders, sync.AwaitedFailingRelays
 	status.Revoked = n.isRevoked(n.credentials.Name)
 	status.SyncMode, status.PacketsPerMinute = n.GetSyncMode(), n.overlay.CountRecentPackets()
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()

@@ -268,10 +268,6 @@ type Status struct {
 	WaitingForRelays bool `json:"waiting_for_relays"`
 	// AwaitedDevices names those relays, and any tablet that the node waits for in the same way. No timeout ends that wait.
 	AwaitedDevices []string `json:"awaited_devices"`
-	// AwaitedUploaders maps each of AwaitedDevices that was receiving uploads at its last answer to the tablet with the oldest one.
-	AwaitedUploaders map[string]string `json:"awaited_uploaders,omitempty"`
-	// AwaitedFailingRelays are those of AwaitedDevices that could not save their uploads at their last answer, because of a storage error.
-	AwaitedFailingRelays []string `json:"awaited_failing_relays,omitempty"`
 	// UnrecoveredBlocks is how many fewer blocks a replaced disk has than this device had shown and its peers held.
 	UnrecoveredBlocks uint64 `json:"unrecovered_blocks"`
 	// Revoked says that a peer has shown this device its revocation, signed by the fleet CA.

@@ -57,7 +57,7 @@ wait_for_set_up(lambda: any(peer["connected"] and peer["name"] == "neighbour" fo
 time.sleep(0.1)
 neighbour.process.send_signal(signal.SIGSTOP)
 for _ in range(6):
-    log_message(wiped.get_status().get("awaited_devices"), wiped.get_status().get("awaited_uploaders"))
+    log_message(wiped.get_status().get("awaited_devices"))
     time.sleep(0.5)
 neighbour.process.send_signal(signal.SIGCONT)
 elapsed_s = poll_until(lambda: has_converged([relay, neighbour, wiped]), 90)

@@ -43,7 +43,7 @@ for link in (uplink, relay_link):
 holder.call("POST", "/v1/network-changed")
 require(poll_until(lambda: relay.send("GET", "/v1/kv/photo/0")[0] == 200, 60) is not None, "set-up: the upload has not started")
 writer.start()
-require(poll_until(lambda: "waits for the upload" in writer.get_status()["health"]["message"], 20) is not None, "set-up: writer awaits no upload")
+require(poll_until(lambda: "holder" in writer.get_status()["awaited_devices"], 20) is not None, "set-up: writer does not await holder")
 time.sleep(3)
 if not os.environ.get("TEST_CONTROL"):
     short_link.set_enabled(True)

@@ -42,10 +42,10 @@ def move_upload(index: int) -> None:
 
 move_upload(0)
 writer.start()
-require(poll_until(lambda: "waits for the upload" in writer.get_status()["health"]["message"], 20) is not None, "set-up: writer awaits no upload")
+require(poll_until(lambda: "holder" in writer.get_status()["awaited_devices"], 20) is not None, "set-up: writer does not await holder")
 gateways[0].kill()
 move_upload(1)
-require(poll_until(lambda: "gateway-1" in writer.get_status()["health"]["message"], 40) is not None, f"set-up: no second round: {describe_node(writer)}")
+time.sleep(20)  # The outage outlasts any wait for a reconnect.
 if not os.environ.get("TEST_CONTROL"):
     gateways[1].kill()
     move_upload(2)

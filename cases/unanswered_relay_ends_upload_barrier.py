@@ -52,7 +52,7 @@ if not IS_CONTROL:
     first.kill()
     first_uplink.set_enabled(False)
 writer.start()
-wait_for_set_up(lambda: writer.get_status().get("awaited_devices") == ["first"], "the answer of second")
+wait_for_set_up(lambda: writer.get_status().get("awaited_devices") == ["first", "neighbour"], "the answer of second")
 if not IS_CONTROL:
     second_uplink.set_enabled(True)
     neighbour.call("POST", "/v1/network-changed")

@@ -930,6 +930,8 @@ components:
         unreplicated_blocks: {type: integer, description: The writes whose only copy was on the device at last_contact.}
         health: {type: string, description: A health code.}
         is_blocked: {type: boolean, description: "The device has refused data calls for 30 s, and needs an operator."}
+        awaited_count: {type: integer, description: How many devices a wiped or restored device waits for. Omitted if 0.}
+        awaited_devices: {type: array, items: {type: string}, description: The first three of them. Omitted if empty.}
         needs_upgrade: {type: boolean, description: The device last connected with a protocol that this relay refuses.}
         condition:
           type: string
@@ -1019,8 +1021,6 @@ components:
         behind_horizon: {type: boolean, deprecated: true, description: Always false.}
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
         awaited_devices: {type: array, items: {type: string}, description: "Those relays, and any tablet that the node waits for in the same way."}
-        awaited_uploaders: {type: object, additionalProperties: {type: string}, description: "Maps each awaited device that was receiving uploads at its last answer to the tablet with the oldest one. Omitted if empty."}
-        awaited_failing_relays: {type: array, items: {type: string}, description: "The awaited relays that could not save their uploads at their last answer, because of a storage error. Omitted if empty."}
         unrecovered_blocks: {type: integer, description: How many fewer blocks a replaced disk has than this device had shown and its peers held.}
         revoked: {type: boolean, description: A peer has shown this device its signed revocation.}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}

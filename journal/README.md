@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Which of my writes has nobody else?](outbox.md)
 - [A block that nobody has](lost-blocks.md)
 - [When may a replaced disk serve?](replaced-disks.md)
+- [Contact rows in place of the upload barrier](contact-rows.md)
 - [Detecting a rollback without a peer](rollback-detection.md)
 
 ## The network

@@ -27,7 +27,9 @@ func main() {
 	flag.DurationVar(&config.ActionTime, "action-time", 5*time.Millisecond, "time that -fault cpu takes for each frame, tick and send")
 	flag.BoolVar(&config.UsesDiscovery, "discovery", false, "give each node two seeds and let it choose its connections, instead of fixing them")
 	flag.IntVar(&config.FaultyTabletCount, "faulty", 0, "number of tablets whose links stall for 4 s, are cut and drop silently; needs -discovery")
+	flag.IntVar(&config.WipedTabletCount, "wiped", 0, "number of tablets that lose their disks in the first half of that time")
 	flag.Parse()
+	config.WipedTabletCount = max(0, min(config.WipedTabletCount, config.TabletCount))
 	config.SlowRelayCount = int(min(slowRelayCount, uint(config.RelayCount)))
 	if config.FaultyTabletCount < 0 || config.FaultyTabletCount > config.TabletCount || config.FaultyTabletCount > 0 && !config.UsesDiscovery ||
 		config.ReaderCount > 0 && config.UsesDiscovery {
@@ -57,6 +59,9 @@ func printReport(config sim.FleetConfig, report sim.FleetReport) error {
 	fmt.Printf("p99 of the slowest replica %v, and on the last replica %v\n", report.SlowestReplicaP99, report.LastReplicaP99.Round(time.Millisecond))
 	if config.FaultyTabletCount > 0 {
 		fmt.Printf("the stalls alone make these %v and %v\n", report.SlowestReplicaFloor.Round(time.Millisecond), report.LastReplicaFloor.Round(time.Millisecond))
+	}
+	if config.WipedTabletCount > 0 {
+		fmt.Printf("the wiped tablets were ready after %v\n", report.RecoveryTimes)
 	}
 	fmt.Printf("%.2f connections per tablet, at most %d followers per relay\n", report.ConnectionsPerTablet, report.MaxFollowerCount)
 	fmt.Printf("changes of upstream: tablets %d, relays %d\n", report.TabletSourceChanges, report.RelaySourceChanges)

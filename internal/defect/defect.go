@@ -35,7 +35,7 @@ const (
 	ServeWithoutContact Name = "serve-without-contact" // An empty or restored disk is ready before it has caught up.
 	ServeAfterOnePeer   Name = "serve-after-one-peer"  // It is ready after it has caught up with any one peer.
 	NoBarrier           Name = "no-barrier"            // A relay names its heads without asking the other relays.
-	NoProvisionalAnswer Name = "no-provisional-answer" // A recovering node vouches for its heads while its ready peers still deliver.
+	JoinRecoveringPeer  Name = "join-recovering-peer"  // A new device serves with the history of a peer that is still recovering.
 	RecoverAfterRestart Name = "recover-after-restart" // Every restart starts a recovery.
 	NoRollbackCheck     Name = "no-rollback-check"     // A mark that is ahead of the disk starts no recovery.
 	BarrierTimeout      Name = "barrier-timeout"       // The wait for an absent relay ends after 5 minutes.

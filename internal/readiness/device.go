@@ -18,6 +18,8 @@ type Device struct {
 	WasRelay bool
 	Mark     Mark
 	Report   Report
+	// Rows is set only on disk. Relays send rows in messages of their own, since they change less often than a report.
+	Rows DeviceRows
 }
 
 // Report is a relay's observation of a device. Of two reports, the greater Revision and then Reporter wins.
@@ -36,6 +38,20 @@ type OwnHealth struct {
 	Health string
 	// IsBlocked says that it refuses data calls until an operator acts.
 	IsBlocked bool
+	// AwaitedCount counts the devices that delay its readiness. AwaitedNames has the first of them.
+	AwaitedCount uint64
+	AwaitedNames [3]string
+}
+
+// SetAwaited takes the result of Machine.ListAwaited.
+func (h *OwnHealth) SetAwaited(names []string) {
+	h.AwaitedCount = uint64(len(names))
+	copy(h.AwaitedNames[:], names)
+}
+
+// ListAwaited returns the used part of AwaitedNames.
+func (h *OwnHealth) ListAwaited() []string {
+	return h.AwaitedNames[:min(h.AwaitedCount, uint64(len(h.AwaitedNames)))]
 }
 
 // Condition is the state of a device at LastContact.
@@ -107,15 +123,25 @@ func (d *Device) Encode() []byte {
 	report := &d.Report
 	var data []byte
 	for _, text := range []string{d.Name, report.Reporter, report.Version, report.Health} {
-		data = codec.AppendBytes(data, []byte(text))
+		data = appendText(data, text)
 	}
 	data = AppendMark(codec.AppendBool(codec.AppendBool(data, d.IsRelay), report.IsConnected), d.Mark)
 	data = codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact))
 	data = codec.AppendUints(data, report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
 	data = codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked)
-	if position := report.Position; d.WasRelay || position != (Position{}) {
+	hasEnd := report.AwaitedCount > 0 || len(d.Rows.Rows) > 0
+	if position := report.Position; d.WasRelay || position != (Position{}) || hasEnd {
 		// The position is usually near the mark, which makes these numbers short.
 		data = codec.AppendUints(codec.AppendBool(data, d.WasRelay), position.RunID^d.Mark.RunID, position.Epoch^d.Mark.Epoch, position.MergedCount^d.Mark.MergedCount)
+	}
+	if hasEnd {
+		data = codec.AppendUints(data, report.AwaitedCount)
+		for _, name := range report.ListAwaited() {
+			data = appendText(data, name)
+		}
+	}
+	if len(d.Rows.Rows) > 0 {
+		data = d.Rows.AppendEncoding(data)
 	}
 	return data
 }
@@ -127,7 +153,7 @@ func DecodeDevice(data []byte) (Device, error) {
 	var device Device
 	reader, report := codec.NewReader(data), &device.Report
 	for _, text := range []*string{&device.Name, &report.Reporter, &report.Version, &report.Health} {
-		*text = string(reader.Next(reader.Count(MaxTextBytes)))
+		*text = readText(reader)
 	}
 	device.IsRelay, report.IsConnected, device.Mark, report.Revision = reader.Bool(), reader.Bool(), ReadMark(reader), reader.Uint()
 	if milliseconds := reader.Uint(); milliseconds > 0 {
@@ -141,6 +167,15 @@ func DecodeDevice(data []byte) (Device, error) {
 	device.WasRelay = reader.Len() > 0 && reader.Bool()
 	if mark := device.Mark; reader.Len() > 0 {
 		report.Position = Position{RunID: reader.Uint() ^ mark.RunID, Epoch: reader.Uint() ^ mark.Epoch, MergedCount: reader.Uint() ^ mark.MergedCount}
+	}
+	if reader.Len() > 0 {
+		report.AwaitedCount = reader.Uint()
+		for index := range report.ListAwaited() {
+			report.AwaitedNames[index] = readText(reader)
+		}
+	}
+	if reader.Len() > 0 {
+		device.Rows = ReadDeviceRows(reader)
 	}
 	if device.Name == "" {
 		reader.Failf("device name is empty")

@@ -17,7 +17,7 @@ const distantReportInterval = MaxInFlightAge
 // hasDistantRelay reports whether a relay is neither connected here, nor revoked, nor reported to be disconnected.
 func (t *Table) hasDistantRelay(now time.Time) bool {
 	return slices.ContainsFunc(t.relays, func(e *entry) bool {
-		return e.direct == nil && (e.Report.Revision == 0 || t.isReportedConnected(now, e)) && !t.isRevoked(e.Name)
+		return e.direct == nil && (e.Report.Revision == 0 || t.isReportedConnected(now, e)) && !t.owner.isRevoked(e.Name)
 	})
 }
 

@@ -3,6 +3,7 @@ package readiness
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -150,7 +151,7 @@ func (t *Table) TakeUpdates(now time.Time) (devices []Device) {
 	}
 	if !now.Before(t.nextHeartbeat) || !now.Before(t.nextDistantReport) && t.hasDistantRelay(now) {
 		t.nextHeartbeat, t.nextDistantReport = now.Add(heartbeatInterval), now.Add(distantReportInterval)
-		if slices.ContainsFunc(t.relays, func(e *entry) bool { return e.direct == nil && !t.isRevoked(e.Name) }) {
+		if slices.ContainsFunc(t.relays, func(e *entry) bool { return e.direct == nil && !t.owner.isRevoked(e.Name) }) {
 			t.publish(now, t.byName[t.owner.Name])
 		}
 	}
@@ -159,6 +160,22 @@ func (t *Table) TakeUpdates(now time.Time) (devices []Device) {
 	}
 	t.unpublished = nil
 	return devices
+}
+
+// PublishRows adds the rows of owner, which a tablet has sent or this relay has changed, to the next result of TakeRowUpdates.
+func (t *Table) PublishRows(owner string) {
+	if t.owner.IsRelay && !t.rows.GetRows(owner).IsStored {
+		t.unpublishedRows[owner] = true
+	}
+}
+
+// TakeRowUpdates returns the rows to send to every connected relay.
+func (t *Table) TakeRowUpdates() (list []DeviceRows) {
+	for _, owner := range slices.Sorted(maps.Keys(t.unpublishedRows)) {
+		list = append(list, t.rows.GetRows(owner))
+	}
+	clear(t.unpublishedRows)
+	return list
 }
 
 // Merge adds a record from another relay.
@@ -230,7 +247,7 @@ func (t *Table) updateDigest(e *entry) {
 	if e.Report.IsConnected {
 		count = min(count, 1)
 	}
-	fields := codec.AppendUints(codec.AppendBytes(nil, []byte(e.Name)), e.Mark.Epoch, count, e.Report.Revision)
+	fields := codec.AppendUints(codec.AppendBytes(nil, []byte(e.Name)), e.Mark.Epoch, count, e.Report.Revision, e.rowDigest)
 	digest := computeDigest(append(fields, e.Report.Reporter...))
 	t.digest, e.digest = t.digest-e.digest+digest, digest
 }
@@ -242,6 +259,9 @@ func computeDigest(data []byte) uint64 {
 
 // GetDigest changes whenever Summarize does.
 func (t *Table) GetDigest() uint64 { return t.digest }
+
+// GetRowDigest is equal in two tables that have the same rows.
+func (t *Table) GetRowDigest() uint64 { return t.rowDigest }
 
 // GetRelayDigest is equal in two tables that have the same relays.
 func (t *Table) GetRelayDigest() (digest uint64) {
@@ -320,6 +340,10 @@ func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
 			report.Reporter = e.Name
 		}
 	}
+	// A tablet that is known only by its rows has never been connected to a relay.
+	devices = slices.DeleteFunc(devices, func(device Device) bool {
+		return !device.IsRelay && device.Report.Revision == 0 && device.Report.LastContact.IsZero() && len(t.rows.GetRows(device.Name).Rows) > 0
+	})
 	slices.SortFunc(devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
 	return devices
 }

@@ -1,30 +1,13 @@
 package readiness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
-)
-
-// These timeouts bound only the wait for optional peers: those that are not known to hold anything that this device
-// has shown. The waits for required devices and for the remembered block count have no timeout (I13).
-const (
-	// inboundTimeout is how long peers get to dial a node that was down.
-	inboundTimeout = 2500 * time.Millisecond
-	// contactTimeout ends the wait for a seed that neither connects nor fails, and then freezes the set of contacts.
-	contactTimeout = 5 * time.Second
-	// absentPeerTimeout drops the target of an optional peer that has disconnected.
-	absentPeerTimeout = 15 * time.Second
-	// InterruptedUploadTimeout is how long a node's answers wait for a tablet that has disconnected during an upload.
-	InterruptedUploadTimeout = absentPeerTimeout
-)
-
-const (
-	// A request through other devices may be lost, so it is repeated at an interval that doubles between these.
-	minRequestInterval, maxRequestInterval = time.Second, 15 * time.Second
-	// MaxPolledTablets is the most tablets that an answer names, and that a device asks at one time whether they have its missing blocks.
-	MaxPolledTablets = 32
 )
 
 // maxRecoveriesPerRun is how often the marks of one other run can prove a rollback. A run that has ended raises
@@ -35,6 +18,8 @@ const maxRecoveriesPerRun = 2
 type Durable struct {
 	State State
 	Epoch uint64
+	// IncarnationID is 0 on a disk that has just been restored or salvaged.
+	IncarnationID uint64
 }
 
 // Config configures a Machine.
@@ -54,26 +39,21 @@ type Config struct {
 // Input is what the replica knows at one moment.
 type Input struct {
 	Now         time.Time
-	Peers       []Peer
+	Connections []Connection
 	MergedCount uint64
-	// UnmergedHeadCount counts the heads of a discarded state, and the own blocks on peers, that are not merged again. No other block makes up for those.
-	UnmergedHeadCount uint64
+	CheckHeads  HeadChecker
+	// OwnBlocksOnPeers counts the device's own blocks that a connected peer has merged, and this replica has not.
+	OwnBlocksOnPeers uint64
 	// HasTriedSeeds says that each address known at the start has connected or failed.
 	HasTriedSeeds bool
 	// IsRestoringWrites says that salvaged local writes may yet be merged without further blocks from peers.
 	IsRestoringWrites bool
 }
 
-// Requests lists the devices to ask for their targets.
-type Requests struct {
-	// Direct are connected, and Routed are not.
-	Direct, Routed []string
-	// Uploading are connected, and are to answer once the uploads before their Answer.UploadCutoff have ended.
-	Uploading []string
-	// CrossesTablets says that the request for Routed must also reach the tablets that are connected to no relay.
-	CrossesTablets bool
-	// Page may be nil.
-	Page *PageRequest
+// Request has questions for devices that need not be connected. Their answers also have the rows of Selection.
+type Request struct {
+	Questions []Question
+	Selection RowSelection
 }
 
 // Machine decides when a joining or recovering replica may serve data.
@@ -85,10 +65,10 @@ type Machine struct {
 	current, saved Durable
 	// remembered is the highest mark of an earlier run.
 	remembered Mark
-	// knowsSourceRelays says that Config.Record has survived all that the device is recovering from.
-	knowsSourceRelays bool
-	// generation increases whenever the answers to earlier requests become void.
-	generation uint64
+	// shownHeads is Record.ShownHeads while nothing contradicts it. hasShownHeads says that they are merged.
+	shownHeads    []block.Ref
+	hasShownHeads bool
+	tags          tagSource
 	// minEpoch is the Unix time of a forced start. That has heard no peer, and the clock exceeds the epochs that they remember.
 	minEpoch uint64
 	// recoveryCount counts the consecutive recoveries of this run from marks of the run recoveredRunID.
@@ -101,28 +81,19 @@ type Machine struct {
 
 // recovery is the state of one catch-up.
 type recovery struct {
-	targets       []*target
-	targetsByName map[string]*target
-	// Update sets startedAt if it is zero. firstContactAt is zero without a contact.
-	startedAt, firstContactAt time.Time
-	// unreadyPeers have announced another state than StateReady, so they may become ready with this device's history alone.
-	unreadyPeers map[string]bool
-	// readyPeers were ready when they were last heard from, and are not revoked. One of them makes the targets of recovering peers insufficient.
-	readyPeers map[string]bool
-	// connectedAfter has, for each peer, the time of the last Update before its first connection, or the zero time.
-	connectedAfter map[string]time.Time
-	// isFinal says that the last Update found nothing left to receive from ready peers.
-	isFinal         bool
-	nextRequest     time.Time
-	requestInterval time.Duration
-	// unmergedHeadCount is from the last Input.
-	unmergedHeadCount uint64
-	// awaited is the result of ListAwaited.
-	awaited []string
-	// updatedAt is the time of the last Update.
-	updatedAt time.Time
-	repollState
-	tabletPoll
+	// startedAt and updatedAt are the times of the first and the last Update.
+	startedAt, updatedAt time.Time
+	catchUp              catchUp
+	wait                 wait
+	// ownBlocksOnPeers is from the last Input.
+	ownBlocksOnPeers uint64
+}
+
+func makeRecovery() recovery {
+	return recovery{
+		catchUp: catchUp{readyPeers: make(map[string]bool)},
+		wait:    wait{statuses: make(map[string]deviceStatus), settled: make(map[Contact]bool)},
+	}
 }
 
 // NewMachine returns the machine of the device that owns table.
@@ -131,14 +102,28 @@ func NewMachine(config Config, table *Table) *Machine {
 		config.State = StateJoining
 	}
 	config.ForceReady = config.ForceReady && config.State != StateReady
-	m := &Machine{config: config, table: table, current: config.Durable, saved: config.Durable}
+	m := &Machine{config: config, table: table, current: config.Durable, recovery: makeRecovery()}
 	if config.State == StateReady {
-		m.phase = PhaseReady
+		m.phase, m.current.IncarnationID = PhaseReady, config.Record.IncarnationID
+	} else if !table.owner.IsRelay {
+		// A relay has lost the marks and rows of the fleet with its index.
+		m.shownHeads = config.Record.ShownHeads
 	}
-	m.knowsSourceRelays = config.Record.IsComplete && config.State != StateReady
+	if m.current.IncarnationID == 0 || m.current.IncarnationID != config.Record.IncarnationID {
+		m.drawIncarnation()
+	}
+	// The record alone has the incarnation of a ready device.
+	if m.saved = config.Durable; config.State == StateReady {
+		m.saved = m.current
+	}
 	m.ObserveMark(config.Record.Mark)
 	m.ObserveMark(table.GetMark(table.owner.Name))
 	return m
+}
+
+func (m *Machine) drawIncarnation() {
+	digest := computeDigest(codec.AppendUints(appendText(nil, m.table.owner.Name), m.config.RunID, m.config.Record.IncarnationID, m.current.IncarnationID))
+	m.current.IncarnationID = max(1, uint64(uint32(digest)))
 }
 
 // GetPhase returns the result of the last Update.
@@ -147,22 +132,16 @@ func (m *Machine) GetPhase() Phase { return m.phase }
 // GetCurrent returns the state and the epoch to announce.
 func (m *Machine) GetCurrent() Durable { return m.current }
 
-// IsProvisional returns the value of Answer.IsProvisional for this device.
-func (m *Machine) IsProvisional() bool {
-	return m.phase != PhaseReady && !m.isFinal && !defect.IsEnabled(defect.NoProvisionalAnswer)
-}
-
 // HasServed reports whether the device is known to have served data before.
-func (m *Machine) HasServed() bool { return !m.remembered.IsZero() }
+func (m *Machine) HasServed() bool {
+	return !m.remembered.IsZero() || slices.ContainsFunc(m.table.rows.GetRows(m.table.owner.Name).Rows, func(row Row) bool { return row.HasServed })
+}
 
 // ForceReady acts like Config.ForceReady from now on.
 func (m *Machine) ForceReady() { m.config.ForceReady = m.config.ForceReady || m.phase != PhaseReady }
 
-// KnowsSourceRelays returns the value of Record.IsComplete.
-func (m *Machine) KnowsSourceRelays() bool { return m.phase == PhaseReady || m.knowsSourceRelays }
-
-// GetRequestID identifies the requests whose answers are valid. An answer to another run may predate the loss of the disk.
-func (m *Machine) GetRequestID() uint64 { return m.config.RunID + m.generation }
+// GetShownHeads returns the value of Record.ShownHeads for a running device.
+func (m *Machine) GetShownHeads() []block.Ref { return m.shownHeads }
 
 // ObserveMark takes a peer's mark of this device. If that proves a rollback, a ready machine starts to recover.
 func (m *Machine) ObserveMark(mark Mark) {
@@ -173,14 +152,15 @@ func (m *Machine) ObserveMark(mark Mark) {
 		m.hasSharedName = true
 		return
 	}
-	// The mark of a later run than the record's shows that the record was rolled back too.
-	m.remembered, m.knowsSourceRelays = mark, m.knowsSourceRelays && mark.RunID == m.config.Record.Mark.RunID
+	if m.remembered = mark; mark.comparePosition(m.config.Record.Mark) > 0 {
+		m.shownHeads = nil // The record was rolled back too.
+	}
 	if own := m.table.byName[m.table.owner.Name]; m.table.mergeMark(own, mark) {
 		m.table.recordChange(own)
 	}
 	if m.phase == PhaseReady && m.isRolledBack() && !m.config.ForceReady && !defect.IsEnabled(defect.NoRollbackCheck) {
 		m.phase, m.current.State = PhaseContacting, StateRecovering
-		m.generation++
+		m.drawIncarnation()
 	}
 }
 
@@ -195,7 +175,7 @@ func (m *Machine) isRolledBack() bool {
 func (m *Machine) GetUnsaved() (Durable, bool) {
 	next := m.current
 	if m.phase == PhaseSaving || m.phase == PhaseReady && m.config.ForceReady && m.isRolledBack() {
-		next = Durable{StateReady, max(m.current.Epoch, m.remembered.Epoch, m.minEpoch) + 1}
+		next.State, next.Epoch = StateReady, max(m.current.Epoch, m.remembered.Epoch, m.minEpoch)+1
 	}
 	return next, next != m.saved || m.phase == PhaseSaving
 }
@@ -208,94 +188,100 @@ func (m *Machine) RecordSaved(saved Durable) {
 			m.recoveredRunID, m.recoveryCount = m.remembered.RunID, 0
 		}
 		m.recoveryCount++
-		m.phase, m.current, m.recovery, m.knowsSourceRelays = PhaseReady, saved, recovery{}, false
+		m.phase, m.current, m.recovery, m.shownHeads = PhaseReady, saved, makeRecovery(), nil
 	}
 }
 
-// AcceptsAnswer reports whether answer would become the target of its device.
+// findTarget returns nil unless the device name still owes an answer with tag.
+func (m *Machine) findTarget(name string, tag uint64) *target {
+	if d := m.wait.devices[name]; d != nil && d.Tag == tag {
+		return &d.target
+	}
+	if s := m.catchUp.findSource(name); s != nil && s.Tag == tag {
+		return &s.target
+	}
+	return nil
+}
+
+// AcceptsAnswer reports whether the question of answer is still valid.
 func (m *Machine) AcceptsAnswer(answer Answer) bool {
-	t := m.targetsByName[answer.Name]
-	return t != nil && (t.isReplacedBy(answer) || t.endsUploads(answer))
+	return m.findTarget(answer.Name, answer.Tag) != nil
 }
 
-// RecordAnswer makes an answer that AcceptsAnswer the target of its device.
-// interruptedUploaders are the tablets that keep answer.HasMergedUploads from being set, if the device has named them.
-func (m *Machine) RecordAnswer(answer Answer, interruptedUploaders ...string) {
-	t := m.targetsByName[answer.Name]
-	m.scheduleRepoll(t, answer, interruptedUploaders)
-	// The first final answer of a run fixes the uploads to wait for, so that later ones cannot postpone readiness.
-	if t.progress != ProgressUnanswered && t.RunID == answer.RunID && !t.IsProvisional {
-		answer.UploadCutoff = min(answer.UploadCutoff, t.UploadCutoff)
-	}
-	t.Answer, t.progress = answer, ProgressFetching
+// RecordAnswer takes an answer that AcceptsAnswer, after its rows have joined the table.
+func (m *Machine) RecordAnswer(answer Answer, heads []block.Ref) {
+	t := m.findTarget(answer.Name, answer.Tag)
 	if e := m.table.byName[answer.Name]; e != nil {
 		m.table.setRole(e, answer.IsRelay)
 	}
 	if answer.State != StateReady {
-		delete(m.readyPeers, answer.Name)
+		delete(m.catchUp.readyPeers, answer.Name)
 	}
-	if !answer.IsRelay {
-		m.RecordMembers(nil, []string{answer.Name}, false)
+	if d := m.wait.devices[answer.Name]; d != nil && t == &d.target {
+		m.wait.recordStatus(answer)
+		answer.IsRelay = d.IsRelay // The question stays the same.
+	}
+	if t.recordAnswer(answer, heads); m.phase > PhaseWaiting {
+		m.phase = PhaseWaiting // A save in progress must not end the recovery.
 	}
 }
 
-// GetTarget returns the answer of a device of Requests, and its progress. Before an answer, RunID is 0.
-func (m *Machine) GetTarget(name string) (Answer, Progress) {
-	if t := m.targetsByName[name]; t != nil {
-		return t.Answer, t.progress
+// RecordRelays takes the relays that an answer has named, and those that a relay has seen change into tablets. A device's own answer overrides that.
+func (m *Machine) RecordRelays(relays, formerRelays []string) {
+	for _, name := range relays {
+		m.table.AddRelay(name)
 	}
-	return Answer{}, ProgressUnanswered
-}
-
-// RecordFormerRelays takes the devices that a relay has seen change into tablets. A device's own answer overrides that.
-func (m *Machine) RecordFormerRelays(names []string) {
-	for _, name := range names {
-		if t, e := m.targetsByName[name], m.table.byName[name]; e != nil && name != m.table.owner.Name && (t == nil || t.progress == ProgressUnanswered && !t.isContact) {
-			if m.table.setRole(e, false); t != nil {
-				t.IsRelay = false
-			}
+	for _, name := range formerRelays {
+		_, hasAnswered := m.wait.statuses[name]
+		if e := m.table.byName[name]; e != nil && name != m.table.owner.Name && !hasAnswered && m.catchUp.findSource(name) == nil {
+			m.table.setRole(e, false)
 		}
 	}
 }
 
-// RecordProgress reports the progress of the target that name has answered with.
-func (m *Machine) RecordProgress(name string, progress Progress) {
-	if t := m.targetsByName[name]; t != nil && t.progress != ProgressUnanswered {
-		t.progress = progress
-	}
-}
-
-// ListAwaited returns the required devices that delay readiness, sorted.
-func (m *Machine) ListAwaited() []string { return slices.Clone(m.awaited) }
-
-// GetAwaitedUploaders maps each device of ListAwaited that has an UploadCutoff to its Answer.Uploader. It is nil without one.
-func (m *Machine) GetAwaitedUploaders() (uploaders map[string]string) {
-	for _, name := range m.awaited {
-		if t := m.targetsByName[name]; t.UploadCutoff != 0 {
-			if uploaders == nil {
-				uploaders = make(map[string]string)
-			}
-			uploaders[name] = t.Uploader
+// DiscardAnswers makes the device ask everyone again.
+func (m *Machine) DiscardAnswers() {
+	m.wait, m.hasShownHeads = makeRecovery().wait, false
+	for _, s := range m.catchUp.sources {
+		if s.progress != ProgressUnanswered {
+			s.target, s.asked = m.tags.makeTarget(s.Name, s.IsRelay), Connection{}
 		}
 	}
-	return uploaders
 }
 
-// RecordStorageError takes from any answer of the device name whether failing commits keep its UploadCutoff open.
-func (m *Machine) RecordStorageError(name string, hasStorageError bool) {
-	if t := m.targetsByName[name]; t != nil {
-		t.hasStorageError = hasStorageError
+// ListUnmergedHeads returns at most limit unmerged heads of each target.
+func (m *Machine) ListUnmergedHeads(limit int) (heads []block.Ref) {
+	for _, t := range m.listTargets() {
+		heads = append(heads, t.unmerged[:min(len(t.unmerged), limit)]...)
 	}
+	return heads
 }
 
-// ListFailingRelays returns the devices of GetAwaitedUploaders whose last answer has reported a storage error.
-func (m *Machine) ListFailingRelays() (names []string) {
-	for _, name := range m.awaited {
-		if t := m.targetsByName[name]; t.UploadCutoff != 0 && t.hasStorageError {
-			names = append(names, name)
-		}
+// CountUnmergedHeads returns the total of all targets.
+func (m *Machine) CountUnmergedHeads() (count int) {
+	for _, t := range m.listTargets() {
+		count += len(t.unmerged)
 	}
-	return names
+	return count
+}
+
+func (m *Machine) listTargets() (targets []*target) {
+	for _, s := range m.catchUp.sources {
+		targets = append(targets, &s.target)
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.wait.devices)) {
+		targets = append(targets, &m.wait.devices[name].target)
+	}
+	return targets
+}
+
+// ListAwaited returns the relays and holders that delay readiness, sorted. While a source delivers, heads that are being fetched delay nothing.
+func (m *Machine) ListAwaited() []string {
+	if m.phase > PhaseWaiting || !m.needsWait() {
+		return nil
+	}
+	isDelivering := slices.ContainsFunc(m.catchUp.sources, func(s *source) bool { return s.progress < ProgressUnreachable && !s.isAbsent(m.updatedAt) })
+	return m.wait.listPending(m.phase == PhaseWaiting || !isDelivering)
 }
 
 // CountBelowMark estimates how many blocks a replica with mergedCount lacks, of those that it is known to have shown and shared.
@@ -303,45 +289,29 @@ func (m *Machine) CountBelowMark(mergedCount uint64) uint64 {
 	if m.phase == PhaseReady {
 		return 0
 	}
-	return max(m.unmergedHeadCount, m.remembered.ReplicatedCount-min(m.remembered.ReplicatedCount, mergedCount))
+	return max(m.ownBlocksOnPeers, m.remembered.ReplicatedCount-min(m.remembered.ReplicatedCount, mergedCount))
 }
 
-// Update advances the machine, and returns the requests to send.
-func (m *Machine) Update(input Input) Requests {
+// Update advances the machine. It returns the questions for connected sources, and the request for relays and holders.
+func (m *Machine) Update(input Input) (sourceQuestions []Question, request Request) {
 	if m.phase == PhaseReady {
-		return Requests{}
+		return nil, Request{}
 	}
 	if m.config.ForceReady && m.minEpoch == 0 {
 		m.minEpoch = uint64(max(0, input.Now.Unix()))
 	}
-	m.recordConnections(input.Peers)
-	m.updatedAt, m.unmergedHeadCount = input.Now, input.UnmergedHeadCount
-	m.updateContacts(input)
-	required := m.listRequired()
-	m.repollRelays(required)
-	m.phase = m.computePhase(input, required)
-	m.isFinal = m.phase > PhaseContacting && m.hasSettledReadyContacts(input.Now)
-	// While the contacts deliver, the targets that are being fetched delay nothing.
-	m.awaited = nil
-	for _, t := range required {
-		if !t.isPassed() && (!t.isFetching() || m.phase > PhaseCatchingUp || t.isContact && t.isAbsent(input.Now)) {
-			m.awaited = append(m.awaited, t.Name)
-		}
+	if m.startedAt.IsZero() {
+		m.startedAt = input.Now
 	}
-	for _, t := range m.targets {
-		if m.table.owner.IsRelay && m.phase == PhaseBarrier && t.isNeighbour() && t.UploadCutoff != 0 {
-			m.awaited = append(m.awaited, t.Name)
-		}
+	m.updatedAt, m.ownBlocksOnPeers = input.Now, input.OwnBlocksOnPeers
+	if m.shownHeads != nil && !m.hasShownHeads {
+		_, progress := input.CheckHeads("", m.shownHeads)
+		m.hasShownHeads = progress == ProgressReached
 	}
-	if m.phase == PhaseBelowMark && !m.hasUnnamedTablets {
-		for _, name := range m.updatePolled() {
-			required, m.awaited = append(required, m.addTarget(name, false)), append(m.awaited, name)
-		}
+	if sourceQuestions = m.catchUp.update(input, m.table.owner, &m.tags); m.needsWait() {
+		m.wait.update(m.table, m.current.IncarnationID, input.CheckHeads, &m.tags)
+		request = m.wait.takeRequest(input, m.table.rows)
 	}
-	slices.Sort(m.awaited)
-	requests := m.takeRequests(input, required)
-	if m.phase == PhaseBelowMark {
-		requests.Page = m.takePageRequest(input.Now)
-	}
-	return requests
+	m.phase = m.computePhase(input)
+	return sourceQuestions, request
 }

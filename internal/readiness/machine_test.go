@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/block"
 )
 
 var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -15,6 +17,8 @@ type testDevice struct {
 	input   Input
 	revoked []string
 	answers map[string]Progress
+	// statuses has the incarnation and state of the devices that are not connected. The default is a ready one.
+	statuses map[string]Answer
 	// requestCounts counts the requests for each device.
 	requestCounts map[string]int
 }
@@ -22,42 +26,46 @@ type testDevice struct {
 var servedMark = Mark{Epoch: 1, MergedCount: 100, ReplicatedCount: 90, RunID: 7}
 
 func newTestDevice(t *testing.T, isRelay bool, config Config) *testDevice {
-	d := &testDevice{t: t, answers: map[string]Progress{}, requestCounts: map[string]int{}}
+	d := &testDevice{t: t, answers: map[string]Progress{}, statuses: map[string]Answer{}, requestCounts: map[string]int{}}
 	d.input = Input{Now: startTime, MergedCount: 100, HasTriedSeeds: true}
+	d.input.CheckHeads = func(name string, heads []block.Ref) ([]block.Ref, Progress) {
+		return heads, max(d.answers[name], ProgressFetching)
+	}
 	config.RunID = 1
 	d.Machine = NewMachine(config, NewTable(Identity{"device", isRelay, func(name string) bool { return slices.Contains(d.revoked, name) }}, nil))
 	return d
 }
 
-func (d *testDevice) connect(peer Peer, progress Progress) {
-	peer.HasAnnounced, peer.ConnectionID = true, uint64(d.input.Now.UnixNano())
-	d.input.Peers, d.answers[peer.Name] = append(d.input.Peers, peer), progress
+func (d *testDevice) connect(peer Connection, progress Progress) {
+	peer.HasAnnounced, peer.ID = true, uint64(d.input.Now.UnixNano())
+	d.input.Connections, d.answers[peer.Name] = append(d.input.Connections, peer), progress
 	d.table.AddPeer(d.input.Now, peer.Name, peer.IsRelay)
 }
 
 func (d *testDevice) connectRelay(name string, progress Progress) {
-	d.connect(Peer{Name: name, IsRelay: true, State: StateReady}, progress)
+	d.connect(Connection{Name: name, IsRelay: true, State: StateReady}, progress)
 }
 
 func (d *testDevice) disconnect(name string) {
-	d.input.Peers = slices.DeleteFunc(d.input.Peers, func(peer Peer) bool { return peer.Name == name })
+	d.input.Connections = slices.DeleteFunc(d.input.Connections, func(peer Connection) bool { return peer.Name == name })
 	delete(d.answers, name)
 }
 
 func (d *testDevice) step() {
-	requests := d.Update(d.input)
-	for _, name := range slices.Concat(requests.Direct, requests.Routed) {
+	sourceQuestions, request := d.Update(d.input)
+	for _, question := range slices.Concat(sourceQuestions, request.Questions) {
+		name := question.Name
 		d.requestCounts[name]++
-		answer := Answer{Name: name, IsRelay: slices.Contains(d.table.ListRelays(), name), State: StateReady}
-		if index := slices.IndexFunc(d.input.Peers, func(peer Peer) bool { return peer.Name == name }); index >= 0 {
-			answer = d.input.Peers[index].makeAnswer()
+		answer, found := d.statuses[name]
+		if index := slices.IndexFunc(d.input.Connections, func(peer Connection) bool { return peer.Name == name }); index >= 0 {
+			answer.RunID, answer.State = d.input.Connections[index].RunID, d.input.Connections[index].State
+		} else if !found {
+			answer.State = StateReady
 		}
+		answer.Name, answer.IsRelay, answer.Tag, answer.IncarnationID = name, d.table.IsRelay(name), question.Tag, max(1, answer.IncarnationID)
 		if d.answers[name] != ProgressUnanswered && d.AcceptsAnswer(answer) {
-			d.RecordAnswer(answer)
+			d.RecordAnswer(answer, nil)
 		}
-	}
-	for name, progress := range d.answers {
-		d.RecordProgress(name, progress)
 	}
 	if next, isUnsaved := d.GetUnsaved(); isUnsaved {
 		d.RecordSaved(next)
@@ -79,35 +87,36 @@ func newDeviceWithLostRelay(t *testing.T) *testDevice {
 	d := newTestDevice(t, false, Config{})
 	d.ObserveMark(servedMark)
 	d.connectRelay("near", ProgressReached)
-	d.RecordMembers([]string{"near", "far"}, nil, false)
-	d.expectAfter(24*time.Hour, PhaseBarrier, "far")
+	d.RecordRelays([]string{"near", "far"}, nil)
+	d.expectAfter(24*time.Hour, PhaseWaiting, "far")
 	return d
 }
 
 func TestBarrierEndsOnlyWithAnAnswerOrARevocation(t *testing.T) {
 	d := newDeviceWithLostRelay(t)
-	if limit := int(24*time.Hour/maxRequestInterval) + 5; d.requestCounts["far"] > limit || d.requestCounts["near"] != 1 {
-		t.Errorf("request counts = %v, expected 1 for near and at most %d for far", d.requestCounts, limit)
+	if limit := int(24*time.Hour/maxRequestInterval) + 6; d.requestCounts["far"] > limit || d.requestCounts["near"] > limit {
+		t.Errorf("request counts = %v, expected at most %d", d.requestCounts, limit)
 	}
 	d.answers["far"] = ProgressUnreachable
-	d.expectAfter(time.Hour, PhaseBarrier, "far")
+	d.expectAfter(time.Hour, PhaseWaiting, "far")
 	d.answers["far"] = ProgressReached
 	d.expectAfter(2*time.Second, PhaseReady)
-	if current := d.GetCurrent(); current != (Durable{StateReady, servedMark.Epoch + 1}) {
+	if current := d.GetCurrent(); current.State != StateReady || current.Epoch != servedMark.Epoch+1 {
 		t.Errorf("current = %+v, expected ready in the next epoch", current)
 	}
 
 	d = newDeviceWithLostRelay(t)
 	d.revoked = []string{"far"}
-	if d.step(); d.GetPhase() == PhaseReady || d.requestCounts["near"] != 2 {
-		t.Fatalf("after the revocation: phase %v, %d requests for near; expected a wait for the second answer", d.GetPhase(), d.requestCounts["near"])
+	requestCount := d.requestCounts["near"]
+	if d.step(); d.GetPhase() == PhaseReady || d.requestCounts["near"] != requestCount+1 {
+		t.Fatalf("after the revocation: phase %v, %d requests for near; expected a wait for a further answer", d.GetPhase(), d.requestCounts["near"])
 	}
 	d.expectAfter(time.Second, PhaseReady)
 }
 
 func TestNewDeviceWaitsNeitherForLostRelaysNorForGaps(t *testing.T) {
 	d := newTestDevice(t, false, Config{})
-	d.RecordMembers([]string{"far"}, nil, false)
+	d.RecordRelays([]string{"far"}, nil)
 	d.connectRelay("near", ProgressFetching)
 	d.expectAfter(time.Minute, PhaseCatchingUp)
 	d.answers["near"] = ProgressUnreachable
@@ -118,49 +127,6 @@ func TestRestoredDiskWithoutAMarkDoesNotAcceptAGap(t *testing.T) {
 	d := newTestDevice(t, false, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
 	d.connectRelay("near", ProgressUnreachable)
 	d.expectAfter(time.Hour, PhaseCatchingUp)
-}
-
-func TestOnlyATabletRequiresALostTabletThatRemembersIt(t *testing.T) {
-	for _, isRelay := range []bool{false, true} {
-		d := newTestDevice(t, isRelay, Config{})
-		d.ObserveMark(servedMark)
-		d.connect(Peer{Name: "present", State: StateReady}, ProgressReached)
-		d.connect(Peer{Name: "lost", State: StateReady, HasMark: true}, ProgressFetching)
-		d.expectAfter(time.Minute, PhaseCatchingUp)
-		d.disconnect("lost")
-		if isRelay {
-			d.expectAfter(absentPeerTimeout, PhaseReady)
-		} else {
-			d.expectAfter(time.Hour, PhaseBarrier, "lost")
-		}
-	}
-}
-
-func TestWaitBelowTheMarkEndsWithTheBlocksOrWithEveryTarget(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasUnnamedTablets bool
-		endWait           func(*testDevice)
-	}{
-		"the blocks arrive":       {false, func(d *testDevice) { d.input.MergedCount = servedMark.ReplicatedCount }},
-		"the last tablet answers": {false, func(d *testDevice) { d.answers["absent"] = ProgressReached }},
-		"it is revoked":           {false, func(d *testDevice) { d.revoked = []string{"absent"} }},
-		"large fleet":             {true, func(d *testDevice) { d.input.MergedCount = servedMark.ReplicatedCount }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := newTestDevice(t, true, Config{})
-			d.ObserveMark(servedMark)
-			d.input.MergedCount = servedMark.ReplicatedCount - 1
-			d.connect(Peer{Name: "present", State: StateReady}, ProgressReached)
-			d.RecordMembers(nil, []string{"absent"}, test.hasUnnamedTablets)
-			if test.hasUnnamedTablets {
-				d.expectAfter(time.Hour, PhaseBelowMark)
-			} else {
-				d.expectAfter(time.Hour, PhaseBelowMark, "absent")
-			}
-			test.endWait(d)
-			d.expectAfter(maxRequestInterval+2*time.Second, PhaseReady)
-		})
-	}
 }
 
 func TestSalvagedWritesDelayReadiness(t *testing.T) {
@@ -183,7 +149,7 @@ func TestMarkProvesARollback(t *testing.T) {
 		"more blocks":    {Mark{Epoch: 2, MergedCount: 51, RunID: 7}, StateRecovering},
 		"later epoch":    {Mark{Epoch: 3, MergedCount: 40, RunID: 7}, StateRecovering},
 	} {
-		d := newTestDevice(t, false, Config{Durable: Durable{StateReady, 2}, StartCount: 50, ForceReady: true})
+		d := newTestDevice(t, false, Config{Durable: Durable{State: StateReady, Epoch: 2}, StartCount: 50, ForceReady: true})
 		if d.ObserveMark(test.mark); d.GetCurrent().State != test.expected {
 			t.Errorf("%s: state = %v, expected %v", name, d.GetCurrent().State, test.expected)
 		}
@@ -201,7 +167,7 @@ func TestForcedRunSupersedesTheMarksThatItLearns(t *testing.T) {
 }
 
 func TestForcedStartWithoutPeersOutlastsARestart(t *testing.T) {
-	forced := newTestDevice(t, false, Config{Durable: Durable{StateRecovering, 1}, StartCount: 50, ForceReady: true})
+	forced := newTestDevice(t, false, Config{Durable: Durable{State: StateRecovering, Epoch: 1}, StartCount: 50, ForceReady: true})
 	forced.expectAfter(time.Second, PhaseReady)
 	for epoch, expected := range map[uint64]State{4: StateReady, forced.saved.Epoch: StateRecovering} {
 		d := newTestDevice(t, false, Config{Durable: forced.saved, StartCount: 50})
@@ -213,7 +179,7 @@ func TestForcedStartWithoutPeersOutlastsARestart(t *testing.T) {
 
 func TestMarkThatArrivesDuringTheSaveKeepsTheDeviceUnready(t *testing.T) {
 	d := newTestDevice(t, false, Config{})
-	d.RecordMembers([]string{"far"}, nil, false)
+	d.RecordRelays([]string{"far"}, nil)
 	d.connectRelay("near", ProgressReached)
 	d.step()
 	d.Update(d.input)
@@ -223,7 +189,7 @@ func TestMarkThatArrivesDuringTheSaveKeepsTheDeviceUnready(t *testing.T) {
 	}
 	d.ObserveMark(servedMark)
 	d.RecordSaved(next)
-	if d.expectAfter(time.Minute, PhaseBarrier, "far"); d.saved.State != StateJoining {
+	if d.expectAfter(time.Minute, PhaseWaiting, "far"); d.saved.State != StateJoining {
 		t.Errorf("saved state = %v, expected joining", d.saved.State)
 	}
 }
@@ -243,70 +209,12 @@ func TestPhaseThatChangesDuringTheSaveStillEndsReady(t *testing.T) {
 
 func TestAmbiguousTargetIsRequestedOncePerChangeOfTheHeads(t *testing.T) {
 	d := newTestDevice(t, false, Config{})
-	d.connect(Peer{Name: "near", IsRelay: true, State: StateReady, HeadsDigest: "first"}, ProgressAmbiguous)
+	d.connect(Connection{Name: "near", IsRelay: true, State: StateReady, HeadsDigest: "first"}, ProgressAmbiguous)
 	d.expectAfter(time.Minute, PhaseCatchingUp)
-	d.input.Peers[0].HeadsDigest = "second"
+	d.input.Connections[0].HeadsDigest = "second"
 	if d.expectAfter(time.Minute, PhaseCatchingUp); d.requestCounts["near"] != 3 {
 		t.Errorf("%d requests, expected the first one and one for each digest", d.requestCounts["near"])
 	}
-}
-
-func TestAnswersAreProvisionalUntilTheReadyContactsAreSettled(t *testing.T) {
-	for name, settle := range map[string]func(*testDevice){
-		"reached":     func(d *testDevice) { d.answers["tablet"] = ProgressReached },
-		"unreachable": func(d *testDevice) { d.answers["tablet"] = ProgressUnreachable },
-		"absent":      func(d *testDevice) { d.disconnect("tablet") },
-	} {
-		d := newTestDevice(t, true, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
-		d.connect(Peer{Name: "tablet", State: StateReady}, ProgressFetching)
-		d.connect(Peer{Name: "restored", IsRelay: true, State: StateRecovering, IsProvisional: true}, ProgressFetching)
-		if d.expectAfter(time.Hour, PhaseCatchingUp); !d.IsProvisional() {
-			t.Errorf("%s: the answers are final while a ready contact delivers", name)
-		}
-		settle(d)
-		if d.expectAfter(absentPeerTimeout+time.Second, PhaseCatchingUp); d.IsProvisional() {
-			t.Errorf("%s: the answers stay provisional for a contact that is not ready", name)
-		}
-	}
-}
-
-func TestProvisionalRelayDelaysOnlyADeviceThatHasServed(t *testing.T) {
-	for _, hasServed := range []bool{false, true} {
-		d := newTestDevice(t, false, Config{})
-		d.connectRelay("ready", ProgressReached)
-		d.connect(Peer{Name: "restored", IsRelay: true, State: StateRecovering, IsProvisional: true}, ProgressReached)
-		if hasServed {
-			d.ObserveMark(servedMark)
-			d.expectAfter(time.Hour, PhaseBarrier, "restored")
-			d.input.Peers[1].IsProvisional = false
-		}
-		d.expectAfter(3*time.Second, PhaseReady)
-	}
-}
-
-func TestPeerThatBecomesReadyDoesNotReplaceAFinalAnswer(t *testing.T) {
-	for _, state := range []State{StateJoining, StateRecovering} {
-		d := newTestDevice(t, true, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
-		d.connect(Peer{Name: "tablet", State: state}, ProgressReached)
-		d.connect(Peer{Name: "restored", IsRelay: true, State: StateRecovering, IsProvisional: true}, ProgressReached)
-		d.expectAfter(3*time.Second, PhaseCatchingUp)
-		d.input.Peers[0].State = StateReady
-		d.expectAfter(time.Hour, PhaseCatchingUp)
-		d.input.Peers[1].IsProvisional = false
-		d.expectAfter(3*time.Second, PhaseReady)
-	}
-}
-
-func TestProvisionalAnswerBetweenTwoAnnouncementsIsRequestedAgain(t *testing.T) {
-	d := newTestDevice(t, true, Config{Durable: Durable{State: StateRecovering}})
-	d.connect(Peer{Name: "other", IsRelay: true, RunID: 5, State: StateRecovering}, ProgressUnanswered)
-	d.step()
-	d.RecordAnswer(Answer{Name: "other", IsRelay: true, RunID: 5, State: StateRecovering, IsProvisional: true, IsDirect: true})
-	if answer, _ := d.GetTarget("other"); !answer.IsProvisional {
-		t.Fatalf("GetTarget = %+v, expected a provisional answer", answer)
-	}
-	d.answers["other"] = ProgressReached
-	d.expectAfter(10*time.Second, PhaseReady)
 }
 
 func TestNewConnectionRestartsTheBackoffOfRoutedRequests(t *testing.T) {
@@ -325,17 +233,17 @@ func TestReadyPeerThatIsRevokedOrRestoredIsNoLongerRequired(t *testing.T) {
 	for name, loseReadyPeer := range map[string]func(*testDevice){
 		"revoked": func(d *testDevice) { d.revoked = []string{"lost"} },
 		"restored": func(d *testDevice) {
-			d.connect(Peer{Name: "lost", IsRelay: true, RunID: 2, State: StateRecovering}, ProgressReached)
+			d.connect(Connection{Name: "lost", IsRelay: true, RunID: 2, State: StateRecovering}, ProgressReached)
 		},
 		"emptied": func(d *testDevice) {
-			d.connect(Peer{Name: "lost", IsRelay: true, RunID: 2, State: StateJoining}, ProgressReached)
+			d.connect(Connection{Name: "lost", IsRelay: true, RunID: 2, State: StateJoining}, ProgressReached)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newTestDevice(t, false, Config{})
 			d.ObserveMark(servedMark)
 			d.connectRelay("lost", ProgressFetching)
-			d.connect(Peer{Name: "other", IsRelay: true, State: StateRecovering}, ProgressReached)
+			d.connect(Connection{Name: "other", IsRelay: true, State: StateRecovering}, ProgressReached)
 			d.expectAfter(time.Minute, PhaseCatchingUp)
 			d.disconnect("lost")
 			d.expectAfter(time.Hour, PhaseCatchingUp, "lost")
@@ -346,7 +254,7 @@ func TestReadyPeerThatIsRevokedOrRestoredIsNoLongerRequired(t *testing.T) {
 }
 
 func TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries(t *testing.T) {
-	d := newTestDevice(t, false, Config{Durable: Durable{StateReady, 1}, StartCount: 100})
+	d := newTestDevice(t, false, Config{Durable: Durable{State: StateReady, Epoch: 1}, StartCount: 100})
 	d.connectRelay("near", ProgressReached)
 	countRecoveries := func(runID uint64) (count int) {
 		for range 10 {
@@ -362,43 +270,5 @@ func TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries(t *testing.T) {
 		if count := countRecoveries(runID); count != 2 {
 			t.Errorf("the marks of run %d caused %d recoveries, expected 2", runID, count)
 		}
-	}
-}
-
-func TestUploadsToATabletThatHasLeftAreNotAwaited(t *testing.T) {
-	d := newTestDevice(t, false, Config{})
-	d.ObserveMark(servedMark)
-	d.connectRelay("near", ProgressReached)
-	d.connect(Peer{Name: "neighbour", State: StateReady, HasMark: true}, ProgressUnanswered)
-	d.step()
-	d.RecordAnswer(Answer{Name: "neighbour", State: StateReady, IsDirect: true, UploadCutoff: 1})
-	d.RecordProgress("neighbour", ProgressReached)
-	delete(d.answers, "neighbour")
-	d.expectAfter(time.Hour, PhaseBarrier, "neighbour")
-	d.disconnect("neighbour")
-	d.expectAfter(absentPeerTimeout+time.Second, PhaseReady)
-}
-
-func TestFullProvisionalRelayDelaysAllButANewDeviceWithAReadyPeer(t *testing.T) {
-	for name, test := range map[string]struct {
-		config  Config
-		isReady bool
-		awaited []string
-	}{
-		"new":      {isReady: true},
-		"wiped":    {config: Config{Record: Record{Mark: servedMark}}, awaited: []string{"full"}},
-		"restored": {config: Config{Durable: Durable{State: StateRecovering}, StartCount: 10}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := newTestDevice(t, false, test.config)
-			d.connect(Peer{Name: "other", IsRelay: true, State: StateRecovering}, ProgressReached)
-			d.connect(Peer{Name: "full", IsRelay: true, State: StateRecovering, IsProvisional: true, IsFull: true}, ProgressReached)
-			d.expectAfter(time.Minute, PhaseCatchingUp, test.awaited...)
-			if d.input.Peers[0].State = StateReady; test.isReady {
-				d.expectAfter(3*time.Second, PhaseReady)
-			} else {
-				d.expectAfter(time.Hour, PhaseCatchingUp, test.awaited...)
-			}
-		})
 	}
 }

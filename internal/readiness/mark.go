@@ -1,7 +1,8 @@
 // Package readiness decides when a replica may serve data, and keeps what a node knows of other devices.
 //
-// Table is the bounded device table, Machine is the readiness state machine, and Backlog bounds what
-// counts as current. They take the time as an argument, do no I/O, and are not safe for concurrent use.
+// Table is the bounded device table, and its RowSet records which tablets may hold what a device has shown. Remover removes
+// those entries again, Machine is the readiness state machine, and Backlog bounds what counts as current. They take the time
+// as an argument, do no I/O, and are not safe for concurrent use.
 package readiness
 
 import "cmp"

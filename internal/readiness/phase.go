@@ -12,14 +12,12 @@ type Phase uint8
 
 // The phases, in order.
 const (
-	// PhaseContacting waits for the peers in reach to connect and announce themselves.
+	// PhaseContacting waits for the peers in reach to connect, announce themselves and send their rows.
 	PhaseContacting Phase = iota
-	// PhaseCatchingUp waits for the targets of those contacts.
+	// PhaseCatchingUp waits for the heads of those peers.
 	PhaseCatchingUp
-	// PhaseBarrier waits, on a device that has served data, for the targets of the relays and of the contacts that remember it.
-	PhaseBarrier
-	// PhaseBelowMark waits until the replica has as many blocks as its mark says were replicated and the heads of a discarded state, or has every device's target.
-	PhaseBelowMark
+	// PhaseWaiting waits, on a device that has served data, for the heads of the relays and of the holders.
+	PhaseWaiting
 	// PhaseRestoringWrites waits for the device's own salvaged writes to be merged again.
 	PhaseRestoringWrites
 	// PhaseSaving waits for the ready state and the new epoch to be durable.
@@ -28,21 +26,19 @@ const (
 )
 
 func (p Phase) String() string {
-	return [...]string{"contacting", "catching up", "barrier", "below mark", "restoring writes", "saving", "ready"}[p]
+	return [...]string{"contacting", "catching up", "waiting", "restoring writes", "saving", "ready"}[p]
 }
 
-func (m *Machine) computePhase(input Input, required []*target) Phase {
+func (m *Machine) computePhase(input Input) Phase {
 	switch {
 	case m.config.ForceReady && input.MergedCount > 0:
 		return PhaseSaving
 	case m.isContacting(input):
 		return PhaseContacting
-	case input.MergedCount == 0 || !m.hasCaughtUp(input.Now):
+	case input.MergedCount == 0 || !m.catchUp.isComplete(input.Now, !m.isNew() || defect.IsEnabled(defect.JoinRecoveringPeer), m.acceptsGap):
 		return PhaseCatchingUp
-	case slices.ContainsFunc(required, func(t *target) bool { return !t.isPassed() }) || m.awaitsUploads(required):
-		return PhaseBarrier
-	case m.CountBelowMark(input.MergedCount) > 0 && !m.hasReachedAllTablets():
-		return PhaseBelowMark
+	case m.needsWait() && !m.wait.isComplete() || input.OwnBlocksOnPeers > 0:
+		return PhaseWaiting
 	case input.IsRestoringWrites:
 		return PhaseRestoringWrites
 	}
@@ -52,40 +48,29 @@ func (m *Machine) computePhase(input Input, required []*target) Phase {
 func (m *Machine) isContacting(input Input) bool {
 	elapsed := input.Now.Sub(m.startedAt)
 	// Without a relay, the neighbours that hold this device's last writes need not be its seeds.
-	expectsInbound := m.config.ExpectsInbound || !slices.ContainsFunc(input.Peers, func(peer Peer) bool { return peer.IsRelay })
-	isConnecting := !input.HasTriedSeeds || slices.ContainsFunc(input.Peers, func(peer Peer) bool { return !peer.HasAnnounced })
+	expectsInbound := m.config.ExpectsInbound || !slices.ContainsFunc(input.Connections, func(peer Connection) bool { return peer.IsRelay })
+	isConnecting := !input.HasTriedSeeds || slices.ContainsFunc(input.Connections, func(peer Connection) bool { return !peer.HasAnnounced || peer.AwaitsRows })
 	return elapsed < contactTimeout && isConnecting || elapsed < inboundTimeout && expectsInbound
 }
 
-// hasCaughtUp reports whether the replica has the target of one contact, and of every other one that is present.
-// Without readyPeers, the final answers of recovering contacts suffice, so that a fleet that was restored as a whole opens.
-func (m *Machine) hasCaughtUp(now time.Time) bool {
-	// A restored disk that nobody remembers has no mark to tell how much it needs. A renamed device is a new one.
-	acceptsGap := m.current.State == StateJoining || !m.remembered.IsZero() || m.config.Record.IsRenamed
-	// Beside a peer that became ready without this device's history, the provisional answers of the other contacts suffice.
-	hasIndependentPeer := false
-	for name := range m.readyPeers {
-		hasIndependentPeer = hasIndependentPeer || !m.unreadyPeers[name]
+// isNew reports whether the device started with an empty disk, and no peer remembers it.
+func (m *Machine) isNew() bool { return m.current.State == StateJoining && !m.HasServed() }
+
+// acceptsGap reports whether the device may serve without the blocks that s cannot send. A tablet that s remembers may have shown them.
+// A restored disk that nobody remembers has no mark to tell how much it needs. A renamed device is a new one.
+func (m *Machine) acceptsGap(s *source) bool {
+	if s.hasMark && !m.table.owner.IsRelay {
+		return false
 	}
-	// A joining device is no contact, so no peer has become ready with its history. A full contact cannot make its answer final.
-	isNewBesideReadyPeer := m.current.State == StateJoining && !m.HasServed() && len(m.readyPeers) > 0
-	hasOne, hasAll := false, true
-	for _, t := range m.targets {
-		if t.isContact {
-			isDone := t.progress == ProgressReached || t.progress == ProgressUnreachable && acceptsGap
-			isDone = isDone && (hasIndependentPeer || !t.IsProvisional || isNewBesideReadyPeer && t.asked.IsFull)
-			hasOne = hasOne || isDone && (t.State == StateReady || t.State == StateRecovering && len(m.readyPeers) == 0)
-			hasAll = hasAll && (isDone && t.isCurrent() || t.isAbsent(now))
-		}
-	}
-	return hasOne && (hasAll || defect.IsEnabled(defect.ServeAfterOnePeer))
+	return m.current.State == StateJoining || m.HasServed() || m.config.Record.IsRenamed
 }
 
-// hasSettledReadyContacts reports whether the target of each ready contact that is present is reached or unreachable.
-// It depends on no peer that is not ready itself, so devices that recover together cannot wait for each other.
-func (m *Machine) hasSettledReadyContacts(now time.Time) bool {
-	return !slices.ContainsFunc(m.targets, func(t *target) bool {
-		isSettled := t.progress >= ProgressUnreachable && t.State == StateReady && t.isCurrent()
-		return t.isReadyContact && !isSettled && !t.isAbsent(now)
-	})
+// needsWait reports whether relays or holders may have blocks that the device has shown.
+// A restored disk that nobody remembers relies on a ready peer if it has one.
+func (m *Machine) needsWait() bool {
+	hasTimedOut := defect.IsEnabled(defect.BarrierTimeout) && m.updatedAt.Sub(m.startedAt) > 5*time.Minute
+	if m.hasShownHeads && m.shownHeads != nil || hasTimedOut || defect.IsEnabled(defect.NoBarrier) {
+		return false
+	}
+	return m.HasServed() || !m.isNew() && len(m.catchUp.readyPeers) == 0
 }

@@ -1,63 +1,91 @@
 package readiness
 
 import (
-	"slices"
-
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 )
 
-// Record is the part of a device's knowledge of the fleet that is stored outside the index, so that it survives a rebuild.
+// Record is the part of a device's knowledge of the fleet that is in a control file, so that it survives a rebuild of the store.
 type Record struct {
 	// Name is the device that has written the record.
 	Name string
 	Mark Mark
-	// SourceRelays are the relays that hold what the device has shown: those that it has been
-	// connected to, and the source relays of the tablets that it has been connected to. They are sorted.
-	SourceRelays []string
-	// IsComplete is false from the replacement or rollback of the disk until the device is ready. It may have had other source relays then.
-	IsComplete bool
+	// Relays are the other relays that the device knows.
+	Relays []string
 	// IsRenamed is true from the first start under another name than that of the previous record until the device is ready.
 	IsRenamed bool
 	// IsReady says that the device was ready, in the epoch of Mark.
 	IsReady bool
+	// ShownHeads, unless it is nil, covers all that the device has shown. It is set from a clean stop until the device serves again.
+	ShownHeads []block.Ref
+	// IncarnationID is 0 in a released record. LastNumber is that of its row.
+	IncarnationID, LastNumber uint64
+	// Rows and SavedHeads are empty on a relay.
+	Rows       []DeviceRows
+	SavedHeads SavedHeads
 }
 
-// AddSourceRelays returns those of names that were new.
-func (r *Record) AddSourceRelays(names ...string) (added []string) {
-	for _, name := range names {
-		index, found := slices.BinarySearch(r.SourceRelays, name)
-		if !found && name != "" && name != r.Name && len(r.SourceRelays) < MaxRelayCount {
-			r.SourceRelays, added = slices.Insert(slices.Clip(r.SourceRelays), index, name), append(added, name)
-		}
+// SetShownHeads takes heads, unless they are too many.
+func (r *Record) SetShownHeads(heads []block.Ref) { r.ShownHeads = limitHeads(heads) }
+
+// Peer describes the other end of a session.
+type Peer struct {
+	Incarnation
+	IsRelay bool
+}
+
+// AddEntries returns the tablet's row with an entry for each of peers. It joins set only once r is durable with it, since no number may be used twice.
+func (r *Record) AddEntries(set *RowSet, peers []Peer) DeviceRows {
+	row := set.GetRows(r.Name).FindRow(r.IncarnationID)
+	row.LastNumber, row.HasServed = max(row.LastNumber, r.LastNumber), row.HasServed || r.IsReady
+	for _, peer := range peers {
+		row = row.addEntry(peer.Incarnation, peer.IsRelay)
 	}
-	return added
-}
-
-// DiffersOnlyInCounts reports whether r and other are equal apart from the block counts of two marks of the same run and epoch.
-func (r *Record) DiffersOnlyInCounts(other *Record) bool {
-	return r.Name == other.Name && r.IsComplete == other.IsComplete && r.IsRenamed == other.IsRenamed && r.IsReady == other.IsReady &&
-		slices.Equal(r.SourceRelays, other.SourceRelays) && r.Mark.RunID == other.Mark.RunID && r.Mark.Epoch == other.Mark.Epoch
+	r.LastNumber = row.LastNumber
+	row.Entries = row.Entries[max(0, len(row.Entries)-maxEntriesPerDevice):]
+	return DeviceRows{Owner: r.Name, Rows: []Row{row}}
 }
 
 // Encode returns the form of r on disk. Later releases may append fields.
 func (r *Record) Encode() []byte {
-	data := codec.AppendBool(AppendMark(codec.AppendBytes(nil, []byte(r.Name)), r.Mark), r.IsComplete)
-	data = codec.AppendUints(data, uint64(len(r.SourceRelays)))
-	for _, name := range r.SourceRelays {
-		data = codec.AppendBytes(data, []byte(name))
+	data := AppendMark(appendText(nil, r.Name), r.Mark)
+	data = codec.AppendUints(codec.AppendBool(codec.AppendBool(data, r.IsRenamed), r.IsReady), r.IncarnationID, r.LastNumber, uint64(len(r.Relays)))
+	for _, name := range r.Relays {
+		data = appendText(data, name)
 	}
-	return codec.AppendBool(codec.AppendBool(data, r.IsRenamed), r.IsReady)
+	data = codec.AppendUints(r.SavedHeads.appendEncoding(appendHeads(data, r.ShownHeads)), uint64(len(r.Rows)))
+	for _, rows := range r.Rows {
+		data = rows.AppendEncoding(data)
+	}
+	return data
 }
 
 // DecodeRecord parses the result of Record.Encode.
 func DecodeRecord(data []byte) (Record, error) {
 	reader := codec.NewReader(data)
-	readText := func() string { return string(reader.Next(reader.Count(MaxTextBytes))) }
-	record := Record{Name: readText(), Mark: ReadMark(reader), IsComplete: reader.Bool()}
-	for range reader.Count(MaxRelayCount) {
-		record.AddSourceRelays(readText())
+	record := Record{Name: readText(reader), Mark: ReadMark(reader), IsRenamed: reader.Bool(), IsReady: reader.Bool()}
+	record.IncarnationID, record.LastNumber, record.Relays = reader.Uint(), reader.Uint(), readRelays(reader)
+	record.ShownHeads, record.SavedHeads = readHeads(reader), readSavedHeads(reader)
+	for range reader.Count(reader.Len()) {
+		record.Rows = append(record.Rows, ReadDeviceRows(reader))
 	}
+	return record, reader.Err()
+}
+
+// DecodeReleasedRecord parses the file FLEET of store format 3.
+func DecodeReleasedRecord(data []byte) (Record, error) {
+	reader := codec.NewReader(data)
+	record := Record{Name: readText(reader), Mark: ReadMark(reader)}
+	reader.Bool() // This said whether the relays were all that the device had met.
+	record.Relays = readRelays(reader)
 	record.IsRenamed = reader.Len() > 0 && reader.Bool()
 	record.IsReady = reader.Len() > 0 && reader.Bool()
 	return record, reader.Err()
+}
+
+func readRelays(reader *codec.Reader) (names []string) {
+	for range reader.Count(MaxRelayCount) {
+		names = append(names, readText(reader))
+	}
+	return names
 }

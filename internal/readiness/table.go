@@ -22,19 +22,24 @@ type Identity struct {
 	IsRevoked func(name string) bool
 }
 
+func (i Identity) isRevoked(name string) bool { return i.IsRevoked != nil && i.IsRevoked(name) }
+
 // Table has one record for each known device, this one included.
 type Table struct {
 	owner  Identity
 	byName map[string]*entry
+	rows   *RowSet
 	// entries are in the order of their slots on disk.
 	entries []*entry
 	relays  []*entry
 	// unsaved and unpublished list the entries with that flag.
 	unsaved, unpublished []*entry
+	// unpublishedRows has the devices whose rows the other relays may lack.
+	unpublishedRows map[string]bool
 	// hasNewFact says that a device, a first mark or an epoch has been added since TakeUnsaved.
 	hasNewFact bool
-	// digest is the sum of the digests of the entries.
-	digest                                        uint64
+	// digest and rowDigest are the sums of those of the entries.
+	digest, rowDigest                             uint64
 	nextRefresh, nextHeartbeat, nextDistantReport time.Time
 	// fleetCounts are oldest first.
 	fleetCounts []countSample
@@ -44,6 +49,8 @@ type entry struct {
 	Device
 	slot               int
 	nameDigest, digest uint64
+	// rowDigest covers the device's rows.
+	rowDigest uint64
 	// direct is the latest observation on this node's own connection to the device, or nil without one.
 	direct *Condition
 	// receivedAt is when Report last arrived from another relay in this run.
@@ -61,12 +68,15 @@ type entry struct {
 type SavedDevice struct {
 	Slot int
 	Data []byte
+	// Rows are the rows in Data.
+	Rows DeviceRows
 }
 
 // NewTable returns a table with the records of saved, which is in the order of the slots.
 // It drops those that are malformed or past its capacity: the disk may be a copy of a relay's.
 func NewTable(owner Identity, saved [][]byte) *Table {
-	t := &Table{owner: owner, byName: make(map[string]*entry)}
+	t := &Table{owner: owner, byName: make(map[string]*entry), unpublishedRows: make(map[string]bool)}
+	t.rows = &RowSet{owner: owner, byOwner: make(map[string]*knownRows), changed: make(map[string]bool), onChange: t.recordRowChange}
 	for _, data := range saved {
 		device, err := DecodeDevice(data)
 		if err != nil {
@@ -74,7 +84,12 @@ func NewTable(owner Identity, saved [][]byte) *Table {
 		}
 		if e := t.addEntry(device.Name, device.IsRelay, device.IsRelay || device.Name == owner.Name); e != nil {
 			e.Mark, e.Report, e.WasRelay = device.Mark, device.Report, device.WasRelay
-			t.updateDigest(e)
+			if t.updateDigest(e); len(device.Rows.Rows) > 0 {
+				t.rows.Join(device.Rows, false)
+			}
+			if owner.IsRelay {
+				t.rows.MarkStored(device.Rows)
+			}
 		}
 	}
 	if len(t.entries) == len(saved) {
@@ -85,6 +100,21 @@ func NewTable(owner Identity, saved [][]byte) *Table {
 		t.retractStaleReport(e)
 	}
 	return t
+}
+
+// GetRowSet returns the rows that the node knows. The table saves those of its devices, and so a backup has them.
+func (t *Table) GetRowSet() *RowSet { return t.rows }
+
+// recordRowChange gives a tablet a record on a relay, also if it has only ever been connected to other tablets.
+func (t *Table) recordRowChange(rows *knownRows) {
+	e := t.byName[rows.Owner]
+	if e == nil && t.owner.IsRelay {
+		e = t.addEntry(rows.Owner, false, false)
+	}
+	if e != nil {
+		t.rowDigest, e.rowDigest = t.rowDigest-e.rowDigest+rows.digest, rows.digest
+		t.recordChange(e)
+	}
 }
 
 // Len returns the number of records, and of slots.
@@ -110,7 +140,7 @@ func (t *Table) addEntry(name string, isRelay, mayEvict bool) *entry {
 	if isFull {
 		e = t.findOldestTablet()
 		delete(t.byName, e.Name)
-		e.direct, e.needsRefresh = nil, false
+		e.direct, e.needsRefresh, e.rowDigest, t.rowDigest = nil, false, 0, t.rowDigest-e.rowDigest
 	} else {
 		e = &entry{slot: len(t.entries)}
 		t.entries = append(t.entries, e)
@@ -208,13 +238,8 @@ func (t *Table) IsRelay(name string) bool {
 func (t *Table) HasDeviceBelow(blockCount uint64) bool {
 	return slices.ContainsFunc(t.entries, func(e *entry) bool {
 		isOnlyNamed := e.Report.Revision == 0 && e.Report.LastContact.IsZero()
-		return !isOnlyNamed && (e.Report.IsOutdated || e.Report.SharedCount < blockCount) && e.Name != t.owner.Name && !t.isRevoked(e.Name)
+		return !isOnlyNamed && (e.Report.IsOutdated || e.Report.SharedCount < blockCount) && e.Name != t.owner.Name && !t.owner.isRevoked(e.Name)
 	})
-}
-
-func (t *Table) isTablet(name string) bool {
-	e := t.byName[name]
-	return e != nil && !e.IsRelay
 }
 
 // HasRelayMark reports whether any relay is known to have served data.
@@ -262,59 +287,61 @@ func (t *Table) mergeMark(e *entry, mark Mark) bool {
 	return true
 }
 
-func (t *Table) isRevoked(name string) bool {
-	return t.owner.IsRevoked != nil && t.owner.IsRevoked(name)
+// ListRelays returns the other relays that are not revoked, sorted.
+func (t *Table) ListRelays() (names []string) {
+	for _, e := range t.relays {
+		if e.Name != t.owner.Name && !t.owner.isRevoked(e.Name) {
+			names = append(names, e.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
-// ListRelays returns the other relays that are not revoked, sorted.
-func (t *Table) ListRelays() []string { return t.listNames(t.relays, true) }
+// ListAwaitableRelays returns ListRelays, and then the revoked relays that still have holders.
+func (t *Table) ListAwaitableRelays() []string {
+	names := t.ListRelays()
+	for _, e := range t.relays {
+		if e.Name == t.owner.Name || !t.owner.isRevoked(e.Name) {
+			continue
+		}
+		for _, contact := range t.rows.iterateContacts() {
+			if contact.Subject.Name == e.Name {
+				names = append(names, e.Name)
+				break
+			}
+		}
+	}
+	return names
+}
+
+// ListMetPeers returns the other devices that have a mark, with the ID of a lost incarnation.
+func (t *Table) ListMetPeers() (peers []Peer) {
+	for _, e := range t.entries {
+		if e.Name != t.owner.Name && !e.Mark.IsZero() {
+			peers = append(peers, Peer{Incarnation{Name: e.Name}, e.IsRelay})
+		}
+	}
+	return peers
+}
 
 // FindOtherRelay returns one of ListRelays.
 func (t *Table) FindOtherRelay() (name string, found bool) {
 	for _, e := range t.relays {
-		if e.Name != t.owner.Name && !t.isRevoked(e.Name) {
+		if e.Name != t.owner.Name && !t.owner.isRevoked(e.Name) {
 			return e.Name, true
 		}
 	}
 	return "", false
 }
 
-// ListTablets returns the other tablets that are not revoked, sorted, unless there are more than limit.
-func (t *Table) ListTablets(limit int) (names []string, isComplete bool) {
-	count := 0
-	for _, e := range t.entries {
-		if !e.IsRelay && e.Name != t.owner.Name && !t.isRevoked(e.Name) {
-			if count++; count > limit {
-				return nil, false
-			}
-		}
-	}
-	return t.listNames(t.entries, false), true
-}
-
-// ListTabletsAfter returns the first limit of the other tablets that are not revoked and whose names follow after, sorted.
-func (t *Table) ListTabletsAfter(after string, limit int) []string {
-	names := slices.DeleteFunc(t.listNames(t.entries, false), func(name string) bool { return name <= after })
-	return names[:min(len(names), limit)]
-}
-
 // ListFormerRelays returns the tablets that were relays before, and are not revoked.
 func (t *Table) ListFormerRelays() (names []string) {
 	for _, e := range t.entries {
-		if e.WasRelay && !e.IsRelay && !t.isRevoked(e.Name) && len(names) < MaxRelayCount {
+		if e.WasRelay && !e.IsRelay && !t.owner.isRevoked(e.Name) && len(names) < MaxRelayCount {
 			names = append(names, e.Name)
 		}
 	}
-	return names
-}
-
-func (t *Table) listNames(entries []*entry, isRelay bool) (names []string) {
-	for _, e := range entries {
-		if e.IsRelay == isRelay && e.Name != t.owner.Name && !t.isRevoked(e.Name) {
-			names = append(names, e.Name)
-		}
-	}
-	slices.Sort(names)
 	return names
 }
 
@@ -324,7 +351,9 @@ func (t *Table) HasNewFact() bool { return t.hasNewFact }
 // TakeUnsaved returns the records that have changed since the last call.
 func (t *Table) TakeUnsaved() (devices []SavedDevice) {
 	for _, e := range t.unsaved {
-		e.isUnsaved, e.savedRevision, devices = false, e.Report.Revision, append(devices, SavedDevice{e.slot, e.Encode()})
+		device := e.Device
+		device.Rows = t.rows.GetRows(e.Name)
+		e.isUnsaved, e.savedRevision, devices = false, e.Report.Revision, append(devices, SavedDevice{e.slot, device.Encode(), device.Rows})
 	}
 	t.unsaved, t.hasNewFact = nil, false
 	return devices

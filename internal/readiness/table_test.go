@@ -279,7 +279,8 @@ func TestRelayThatIsOnlyNamedIsNotBelowAnyCount(t *testing.T) {
 }
 
 func FuzzDecodeDevice(f *testing.F) {
-	f.Add((&Device{"tablet", true, true, servedMark, Report{9, "relay", true, Condition{OwnHealth{"uploading", true}, "v2", startTime, true, 3, 2, 1, Position{6, 5, 4}}}}).Encode())
+	condition := Condition{OwnHealth{"uploading", true, 4, [3]string{"a", "b", "c"}}, "v2", startTime, true, 3, 2, 1, Position{6, 5, 4}}
+	f.Add((&Device{"tablet", true, true, servedMark, Report{9, "relay", true, condition}, makeRows("tablet", 1, "peer")}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		device, err := DecodeDevice(data)
 		if err != nil {

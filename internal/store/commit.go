@@ -90,7 +90,6 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.mergedCount.Add(at.Positions.Len())
 	}
 	s.mutex.Lock()
-	previousHeads := s.frontier.Heads
 	s.state.Apply(record, at, s.frontier.Forks, s.frontier.Apply(record))
 	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
@@ -98,7 +97,6 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.latest.MergedBytes += uint64(at.RawSize)
 		if record.IsLocal {
 			s.latest.LocalBytes += uint64(at.RawSize)
-			s.latest.linked.addCommit(previousHeads, s.frontier.Heads)
 		}
 	}
 	s.mutex.Unlock()
@@ -135,7 +133,7 @@ func (s *Store) makeView(generation uint64) *View {
 	}
 	if s.latest != nil {
 		view.sequence = s.latest.sequence + 1
-		view.MergedBytes, view.LocalBytes, view.linked = s.latest.MergedBytes, s.latest.LocalBytes, s.latest.linked
+		view.MergedBytes, view.LocalBytes = s.latest.MergedBytes, s.latest.LocalBytes
 	}
 	return view
 }

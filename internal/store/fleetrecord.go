@@ -10,11 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
-// staleFleetFileName is the name of a record after MarkFleetRecordStale.
+// staleFleetFileName is the name that a released build gave the record of a restored store.
 const staleFleetFileName = layout.FleetFileName + ".stale"
 
 // recordFiles has the valid records by file name. Only a start reads the files, so that a failed read can fail that start.
@@ -38,9 +39,33 @@ func (s *Store) loadRecordFiles() error {
 	return nil
 }
 
-// ReadFleetRecord returns the argument of the last WriteFleetRecord, or nil if the file is absent or damaged.
-// Unlike a setting, the record survives a rebuild of the index, and is not part of a backup.
-func (s *Store) ReadFleetRecord() (record []byte, isStale bool) {
+// OpenControlFile is control.Open for a record of the store's owner. Unlike a setting, it survives a rebuild, and is not part of a backup.
+func (s *Store) OpenControlFile(name string, spareBytes int) (*control.File, error) {
+	return control.Open(s.retryFS, s.directory.Join(control.DirectoryName), name, spareBytes)
+}
+
+// RemoveControlFile durably removes every copy of the record name. It needs no free space.
+func (s *Store) RemoveControlFile(name string) error {
+	directory := s.directory.GetChild(control.DirectoryName)
+	paths := control.ListPaths(directory.FS, directory.Path, name)
+	return removeFilesDurably(directory, paths[:]...)
+}
+
+func removeFilesDurably(directory layout.Directory, paths ...string) (err error) {
+	hasRemoved := false
+	for _, path := range paths {
+		if removeError := directory.FS.Remove(path); !errors.Is(removeError, fs.ErrNotExist) {
+			err, hasRemoved = errors.Join(err, removeError), true
+		}
+	}
+	if hasRemoved {
+		err = errors.Join(err, directory.Sync())
+	}
+	return err
+}
+
+// ReadReleasedFleetRecord returns the content of the file FLEET of format 3, or nil if that is absent or damaged.
+func (s *Store) ReadReleasedFleetRecord() (record []byte, isStale bool) {
 	for _, name := range []string{layout.FleetFileName, staleFleetFileName} {
 		if record := s.readRecordFile(name); record != nil {
 			return record, name == staleFleetFileName
@@ -49,9 +74,17 @@ func (s *Store) ReadFleetRecord() (record []byte, isStale bool) {
 	return nil, false
 }
 
-// WriteFleetRecord replaces the record atomically and durably. Calls must not overlap.
-func (s *Store) WriteFleetRecord(record []byte) error {
-	return s.writeRecordFile(layout.FleetFileName, record)
+// RemoveReleasedFleetRecord follows the first save of the control file that replaces it.
+func (s *Store) RemoveReleasedFleetRecord() error {
+	if record, _ := s.ReadReleasedFleetRecord(); record == nil {
+		return nil
+	}
+	err := removeFilesDurably(s.directory, s.directory.Join(layout.FleetFileName), s.directory.Join(staleFleetFileName))
+	if err == nil {
+		s.cacheRecord(layout.FleetFileName, nil)
+		s.cacheRecord(staleFleetFileName, nil)
+	}
+	return err
 }
 
 // ReadHoleRecord returns the argument of the last WriteHoleRecord, or nil if the file is absent or damaged. It survives a rebuild of the index.
@@ -81,19 +114,6 @@ func (s *Store) writeRecordFile(name string, record []byte) error {
 	}
 	s.cacheRecord(name, data[crc32.Size:])
 	return nil
-}
-
-// MarkFleetRecordStale durably makes ReadFleetRecord report the record as stale, until the next write. It needs no free space.
-func (s *Store) MarkFleetRecordStale() error {
-	path := s.directory.Join(layout.FleetFileName)
-	err := s.directory.FS.Rename(path, s.directory.Join(staleFleetFileName))
-	if err == nil {
-		s.cacheRecord(staleFleetFileName, s.readRecordFile(layout.FleetFileName))
-	} else if err = s.directory.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	s.cacheRecord(layout.FleetFileName, nil)
-	return s.directory.Sync()
 }
 
 // HasRollbackMarker returns the argument of the last successful SetRollbackMarker, or false.

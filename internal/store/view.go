@@ -40,7 +40,6 @@ type View struct {
 	// above End that were learned under an earlier generation are void.
 	Generation uint64
 
-	linked     linkedHeads
 	sequence   uint64
 	logOffset  int64
 	superseded chan struct{}
@@ -50,6 +49,11 @@ type View struct {
 
 // Superseded is closed when a newer view is published.
 func (v *View) Superseded() <-chan struct{} { return v.superseded }
+
+// Follows reports whether v includes the commit of earlier, which may have been a result of GetLatestView.
+func (v *View) Follows(earlier *View) bool {
+	return v.Generation == earlier.Generation && v.sequence >= earlier.sequence
+}
 
 // Digest is equal on two replicas exactly when their merged histories are.
 func (v *View) Digest() block.ID {

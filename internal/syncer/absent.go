@@ -70,3 +70,10 @@ func (r *Replica) probeAbsence(ref block.Ref, asker *Session, hopLimit uint64, f
 		})).onClose = func() { recordResult(false) }
 	}
 }
+
+// isSending reports whether the peer is in the middle of a frame or has recently sent blocks. Its announcement may then be queued.
+func (s *Session) isSending(now time.Time) bool {
+	const sendPauseTimeout = 15 * time.Second
+	_, isMidFrame := s.driver.Link.GetLastRead()
+	return isMidFrame || now.Sub(getLatest(s.lastPartialRead, s.device.lastFragmentAt)) < sendPauseTimeout
+}

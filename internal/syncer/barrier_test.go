@@ -44,10 +44,26 @@ func (n *testNode) replaceDisk(state State) {
 	n.SetSeedsTried()
 }
 
+func (n *testNode) takeBackup() vfs.FS {
+	backup := vfs.NewMem()
+	_, err := vfs.Clone(n.fs, backup, "data", "data")
+	requireNoError(n.network.t, err)
+	return backup
+}
+
+func (n *testNode) restoreBackup(backup vfs.FS) {
+	n.close()
+	n.fs = backup
+	n.open()
+	requireNoError(n.network.t, MarkRestored(n.store))
+	n.restart()
+	n.SetSeedsTried()
+}
+
 func (n *testNode) expectNotReadyFor(duration time.Duration) {
 	n.network.t.Helper()
-	if n.network.runFor(duration); n.State() == StateReady || !n.Status(0).IsWaitingForRelays {
-		n.network.t.Fatalf("%s is %v after %v, expected it to wait for relays", n.name, n.State(), duration)
+	if n.network.runFor(duration); n.State() == StateReady || len(n.Status(0).AwaitedDevices) == 0 {
+		n.network.t.Fatalf("%s is %v after %v, expected it to wait for a relay or a holder", n.name, n.State(), duration)
 	}
 }
 
@@ -205,17 +221,19 @@ func TestBarrierCrossesRelaysAndTablets(t *testing.T) {
 
 func TestTargetOfSeveralFramesIsReachedWhole(t *testing.T) {
 	t.Parallel()
-	var targets targetSet
-	ids := make([]block.Ref, wire.MaxHeadsPerFrame+1)
-	first := &wire.Heads{HeadCount: len(ids), Refs: ids[:wire.MaxHeadsPerFrame], Digest: block.ID{1}}
-	last := wire.Heads{HeadCount: len(ids), Refs: ids[wire.MaxHeadsPerFrame:], Offset: wire.MaxHeadsPerFrame, Digest: block.ID{1}}
-	other, answer := last, readiness.Answer{Name: "relay"}
+	var driver readinessDriver
+	refs := make([]block.Ref, wire.MaxHeadsPerFrame+1)
+	first := &wire.Heads{Answer: readiness.Answer{Digest: block.ID{1}}, PartCount: 2, Refs: refs[:wire.MaxHeadsPerFrame]}
+	last := wire.Heads{Answer: first.Answer, Part: 1, PartCount: 2, Refs: refs[wire.MaxHeadsPerFrame:]}
+	other := last
 	other.Digest = block.ID{2}
-	if targets.addPart(answer, &last) || targets.addPart(answer, first) || targets.addPart(answer, &other) {
-		t.Fatal("the answer is complete without both of its parts")
+	for _, part := range []*wire.Heads{&last, first, &other} {
+		if _, isComplete := driver.addPart(part); isComplete {
+			t.Fatal("the answer is complete without both of its parts")
+		}
 	}
-	if !targets.addPart(answer, &last) || targets.countHeads() != len(ids) {
-		t.Fatalf("the target has %d heads, expected %d", targets.countHeads(), len(ids))
+	if heads, isComplete := driver.addPart(&last); !isComplete || len(heads) != len(refs) {
+		t.Fatalf("the target has %d heads, expected %d", len(heads), len(refs))
 	}
 }
 
@@ -238,9 +256,9 @@ func TestBarrierThatStartedEarlierDoesNotReleaseADevice(t *testing.T) {
 	f.connect(f.tablet, f.near)
 	f.runFor(time.Second)
 	f.connect(f.near, third)
-	other.expectReadyWithKey("shown/0")
 	f.tablet.expectNotReadyFor(time.Minute)
 	f.connect(f.near, f.far)
+	other.expectReadyWithKey("shown/0")
 	f.tablet.expectReadyWithKey("later/0")
 }
 
@@ -260,12 +278,17 @@ func TestRestoredRelaysWaitForTheTabletOfOneOfThem(t *testing.T) {
 			}
 			connectRelays()
 			network.runFor(deviceSaveInterval + time.Second)
+			backups := make(map[*testNode]vfs.FS)
+			for _, relay := range relays {
+				backups[relay] = relay.takeBackup()
+			}
 			tablet := network.addNode("tablet", false)
-			tablet.write("later", 3000)
+			relays[0].disconnect()
+			relays[0].write("later", 3000)
+			relays[0].shareOnlyWith(tablet)
 			for _, relay := range relays {
 				if test.hasMarks {
-					requireNoError(t, MarkRestored(relay.store))
-					relay.restartInState(StateRecovering)
+					relay.restoreBackup(backups[relay])
 				} else {
 					relay.replaceDisk(StateRecovering)
 				}
@@ -288,7 +311,7 @@ func TestRestoredRelaysWaitForTheTabletOfOneOfThem(t *testing.T) {
 func (f splitFleet) startUploadOfShownWrites(relay *testNode) (neighbour *testNode, uplink *testEnd) {
 	neighbour = f.addNode("neighbour", false)
 	f.tablet.write("site", 3000)
-	neighbour.copyLog(f.tablet)
+	f.tablet.shareOnlyWith(neighbour)
 	f.tablet.replaceDisk(StateJoining)
 	f.connect(f.near, f.far)
 	uplink = f.connect(relay, neighbour)
@@ -326,10 +349,10 @@ func TestReplacedDiskWaitsForAnUploadToARelay(t *testing.T) {
 	}
 }
 
-func TestUploadDelaysNoNewDeviceAndEndsWithItsTablet(t *testing.T) {
+func TestUploadDelaysNoNewDeviceAndOutlastsItsConnection(t *testing.T) {
 	t.Parallel()
 	f := newSplitFleet(t, false)
-	_, uplink := f.startUploadOfShownWrites(f.near)
+	neighbour, uplink := f.startUploadOfShownWrites(f.near)
 	newcomer := f.addNode("newcomer", false)
 	newcomer.replaceDisk(StateJoining)
 	f.connect(newcomer, f.near)
@@ -338,33 +361,9 @@ func TestUploadDelaysNoNewDeviceAndEndsWithItsTablet(t *testing.T) {
 		t.Fatal("the new device is ready only after the upload")
 	}
 	uplink.close(errors.New("cut"))
+	f.tablet.expectAwaitedAfter(10*time.Minute, neighbour.name)
+	f.revoked = []string{neighbour.name}
 	f.runUntil(20*time.Second, "the tablet is ready", func() bool { return f.tablet.State() == StateReady })
-}
-
-func TestDeviceBelowItsMarkPollsEveryTabletOfALargeFleet(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, wiped := network.addNode("relay", true), network.addNode("wiped", false)
-	for number := range readiness.MaxPolledTablets + 8 {
-		network.connect(network.addNode(fmt.Sprint("tablet ", number), false), relay)
-	}
-	relay.devices.table.Merge(network.now, &readiness.Device{Name: wiped.name, Mark: readiness.Mark{MergedCount: 9, ReplicatedCount: 9, RunID: 1}})
-	// These fill the first page, and are revoked once the device has named the first of them.
-	var absentNames []string
-	for number := range readiness.MaxTabletsPerPage {
-		absentNames = append(absentNames, fmt.Sprint("absent ", number))
-		relay.devices.table.Merge(network.now, &readiness.Device{Name: absentNames[number]})
-	}
-	holder := network.addNode("unreachable", false)
-	relay.devices.table.Merge(network.now, &readiness.Device{Name: holder.name})
-	holder.write("shown", 1)
-	wiped.replaceDisk(StateJoining)
-	network.connect(wiped, relay)
-	network.runUntil(10*time.Second, "the device names a tablet", func() bool { return slices.Contains(wiped.Status(0).AwaitedDevices, absentNames[0]) })
-	network.revoked = absentNames
-	wiped.expectAwaitedAfter(5*time.Second, holder.name)
-	network.connect(holder, relay)
-	wiped.expectReadyWithKey("shown/0")
 }
 
 func TestRestoredTabletDoesNotWaitForARelayThatHasBecomeATablet(t *testing.T) {
@@ -410,4 +409,26 @@ func TestRenamedDeviceServesBesideAnUnreachableBlock(t *testing.T) {
 	tablet.restartInState(StateRecovering)
 	network.connect(tablet, relay)
 	tablet.expectReadyWithKey("order/0")
+}
+
+func TestRestoredRelaysWaitForATabletThatDialsLate(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	network.connect(tablet, relays[0])
+	network.maintainFor(10 * time.Second)
+	backups := []vfs.FS{relays[0].takeBackup(), relays[1].takeBackup()}
+	tablet.write("newer", 1)
+	network.converge(time.Minute, "newer/0")
+	for index, relay := range relays {
+		relay.restoreBackup(backups[index])
+	}
+	network.connect(relays[1], relays[0])
+	for _, relay := range relays {
+		relay.expectAwaitedAfter(20*time.Second, tablet.name) // This is the longest interval between the tablet's dials.
+	}
+	network.connect(tablet, relays[1])
+	for _, relay := range relays {
+		relay.expectReadyWithKey("newer/0")
+	}
 }

@@ -12,13 +12,12 @@ import (
 
 // carryover is what a session leaves to the peer's next connection. Replica.mutex guards it.
 type carryover struct {
-	unservedOffers     []unservedOffer
-	discoveries        []savedDiscovery
-	interruptedUploads []interruptedUpload
-	unansweredOpens    []unansweredOpen
-	closedUpload       closedUpload
-	lastUpload         lastUpload
-	deliveryWait       deliveryWait
+	unservedOffers  []unservedOffer
+	discoveries     []savedDiscovery
+	unansweredOpens []unansweredOpen
+	closedUpload    closedUpload
+	lastUpload      lastUpload
+	deliveryWait    deliveryWait
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string

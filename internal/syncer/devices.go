@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -44,8 +45,8 @@ type deviceDriver struct {
 	savedGeneration uint64
 	// summaryIndex is the session after the one that was last sent a summary.
 	summaryIndex int
-	// untrackedUploadEnd is the latest end of an upload whose outcome this node does not know.
-	untrackedUploadEnd time.Time
+	// saveMutex keeps the commits of saveDevices in order. It is taken before Replica.mutex.
+	saveMutex sync.Mutex
 }
 
 type deviceSession struct {
@@ -59,18 +60,12 @@ type deviceSession struct {
 	summarizedDigest uint64
 	// pendingSlots are the records that the peer's summary lacks and that are not yet sent.
 	pendingSlots []int
+	// hasOtherRows says that the rows of those records may differ too.
+	hasOtherRows bool
 	// deferredRequest is the peer's request for the heads, which is answered after pendingSlots. It may be nil.
 	deferredRequest *wire.HeadsRequest
-	// resumedParts are from the end of the peer's previous connection.
-	resumedParts []uploadPart
-	// lastFragmentAt is when the peer last delivered a part of a fetch. uploadProbes are ordered by sentAt.
+	// lastFragmentAt is when the peer last delivered a part of a fetch.
 	lastFragmentAt time.Time
-	uploadProbes   []uploadProbe
-	uploaderHeads  uploaderHeads
-	// partialFrameAt is when samplePartialFrame last found the peer in the middle of a frame.
-	partialFrameAt time.Time
-	// longHeadListSentAt is the time of the last direct answer with more than wire.MaxAwaitedHeads named heads.
-	longHeadListSentAt time.Time
 }
 
 // loadDevices drops the relays of a table that another device saved. The directory may have been prepared by relays that are not
@@ -88,6 +83,10 @@ func (r *Replica) loadDevices(state State) error {
 		device, _ := readiness.DecodeDevice(saved[slot])
 		if owner != r.config.Name && device.IsRelay && device.Name != r.config.Name && (state != StateReady || device.Name == owner) {
 			saved[slot] = nil
+		}
+		// A tablet must not bring the rows of such a directory into the fleet.
+		if device.Rows = (readiness.DeviceRows{}); owner != r.config.Name && !r.config.IsRelay && device.Name != r.config.Name && saved[slot] != nil {
+			saved[slot] = device.Encode()
 		}
 		if r.devices.revoked.forgotten[device.Name] {
 			saved[slot] = nil
@@ -127,13 +126,16 @@ func (r *Replica) readVersion1Mark(name string) readiness.Mark {
 // saveDevices writes the changed records to destination. It takes the mutex itself.
 func (r *Replica) saveDevices(destination *store.Store) error {
 	d := &r.devices
+	d.saveMutex.Lock()
+	defer d.saveMutex.Unlock()
 	r.mutex.Lock()
 	if generation := destination.View().Generation; destination != r.store || generation != d.savedGeneration {
 		d.savedGeneration, d.revoked.isUnsaved = generation, true
 		d.table.MarkAllUnsaved()
 	}
 	settings := []store.Setting{{Name: deviceTableSetting, Value: append(codec.AppendUints(nil, uint64(d.table.Len())), r.config.Name...)}}
-	for _, device := range d.table.TakeUnsaved() {
+	devices := d.table.TakeUnsaved()
+	for _, device := range devices {
 		settings = append(settings, store.Setting{Name: deviceSettingPrefix + strconv.Itoa(device.Slot), Value: device.Data})
 	}
 	settings = append(settings, r.takeRevokedDevices()...)
@@ -151,14 +153,20 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 		return destination.PutSettings(settings...)
 	}
 	err := destination.PutSettings(settings...)
+	committed := destination.GetLatestView()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if err != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
 		d.table.MarkAllUnsaved()
 		d.revoked.isUnsaved = true
+	} else if r.config.IsRelay && committed.Generation == d.savedGeneration {
+		r.rows.unsynced = append(r.rows.unsynced, unsyncedRows{devices, committed})
 	}
 	return err
 }
+
+// SaveDevices commits the device table and its rows, so that a backup has their latest state.
+func (r *Replica) SaveDevices() error { return r.saveDevices(r.store) }
 
 // makeMark returns the mark of a ready device with these counts.
 func makeMark(runID, epoch, mergedCount, unreplicatedCount uint64) readiness.Mark {
@@ -183,6 +191,7 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 	}
 	hello := &wire.Hello{Genesis: r.getDataset(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
 	hello.Revision, hello.Capabilities, hello.IsUploadOnly = wire.Revision, s.capabilities, r.isUploadOnly
+	hello.IncarnationID, s.rows.sentIncarnationID = r.record.current.IncarnationID, r.record.current.IncarnationID
 	if s.peer.IsRelay {
 		hello.Release, hello.HasMetNoRelay = r.config.Release, !r.config.IsRelay && !r.devices.table.HasRelayMark()
 	}
@@ -190,10 +199,12 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 }
 
 // recordHello takes the hello of a peer with the same dataset.
-func (s *Session) recordHello() {
+func (s *Session) recordHello(now time.Time) {
 	if s.handleMark(s.hello.Mark.Mark); s.peer.IsRelay {
-		s.replica.addSourceRelays(s.peer.Name)
+		s.replica.devices.table.AddRelay(s.peer.Name)
 	}
+	s.recordIncarnation(s.hello.IncarnationID)
+	s.replica.rows.remover.ResetBackoff(now)
 }
 
 func (s *Session) handleMark(mark readiness.Mark) {
@@ -205,11 +216,10 @@ func (s *Session) handleMark(mark readiness.Mark) {
 func (s *Session) recordDevice(now time.Time, isFirst bool) {
 	table, latest := s.replica.devices.table, &s.offer.latest
 	if isFirst {
-		s.resumeInterruptedUpload(now)
 		table.AddPeer(now, s.peer.Name, s.peer.IsRelay)
 		table.RaiseMark(s.peer.Name, s.device.sentMark, s.device.sentMark.MergedCount)
 	}
-	if s.repeatUploadProbes(now); latest.State == StateReady {
+	if latest.State == StateReady {
 		s.replica.devices.dataset = cmp.Or(s.replica.getDataset(), s.hello.Genesis)
 		table.RaiseMark(s.peer.Name, makeMark(s.hello.RunID, latest.Epoch, latest.End, latest.UnreplicatedBlocks), s.hello.StartCount)
 	}
@@ -239,7 +249,6 @@ func (s *Session) observeDevice(now time.Time) {
 func (s *Session) recordDisconnect(now time.Time) {
 	if r := s.replica; r.sessionsByName[s.peer.Name] == s {
 		s.observeDevice(now)
-		s.saveInterruptedUpload(now)
 		r.devices.table.RecordDisconnect(s.peer.Name)
 	}
 }

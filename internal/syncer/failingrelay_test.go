@@ -17,7 +17,7 @@ func startFailedUpload(t *testing.T, headCount int) (f splitFleet, holder *testN
 	holder = f.addNode("holder", false)
 	f.tablet.write("site", 10)
 	f.tablet.addHeads(headCount - 1)
-	holder.copyLog(f.tablet)
+	f.tablet.shareOnlyWith(holder)
 	f.tablet.replaceDisk(StateJoining)
 	failsWrites.Store(true)
 	f.connect(f.far, holder)
@@ -43,8 +43,8 @@ func TestReplacedDiskPassesAFailingRelayOnlyWithItsUploads(t *testing.T) {
 	if f.runWithRedials(time.Minute, holder, f.near); f.tablet.State() == StateReady {
 		t.Fatalf("the tablet is ready before the upload has arrived, and hasKey(site/9) = %t", f.tablet.hasKey("site/9"))
 	}
-	if names := f.tablet.Status(0).AwaitedFailingRelays; !slices.Equal(names, []string{f.far.name}) {
-		t.Errorf("AwaitedFailingRelays = %q, expected %q", names, f.far.name)
+	if names := f.tablet.Status(0).AwaitedDevices; !slices.Equal(names, []string{holder.name}) {
+		t.Errorf("AwaitedDevices = %q, expected %q", names, holder.name)
 	}
 	f.connect(f.near, holder)
 	if f.runWithRedials(30*time.Second, holder, f.near); f.tablet.State() != StateReady || !f.tablet.hasKey("site/9") {

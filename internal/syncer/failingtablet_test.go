@@ -25,7 +25,7 @@ func newFailingGatewayFleet(t *testing.T, headCount int, isNeighbour bool) faili
 	f.runFor(deviceSaveInterval + time.Second)
 	f.wiped.write("site", 10)
 	f.wiped.addHeads(headCount - 1)
-	f.holder.copyLog(f.wiped)
+	f.wiped.shareOnlyWith(f.holder)
 	f.wiped.replaceDisk(StateJoining)
 	failsWrites.Store(true)
 	f.connect(f.holder, f.gateway)

@@ -1,131 +1,177 @@
 package syncer
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
-// fleetRecord keeps a readiness.Record on disk.
+const (
+	recordFileName = "fleet"
+	// recordSpareBytes is the room for about a hundred further entries and saved heads on a full disk.
+	recordSpareBytes = 4 << 10
+)
+
+// fleetRecord keeps a readiness.Record in a control file.
 type fleetRecord struct {
-	// Replica.mutex guards current and isRolledBack, which says that a peer has reported a rollback.
-	current      readiness.Record
+	// Replica.mutex guards these. current has neither rows nor relays. isUrgent says that the saved record would mislead the next run.
+	current  readiness.Record
+	isUrgent bool
+	// isRolledBack says that a peer has reported a rollback.
 	isRolledBack bool
 
 	// mutex guards the rest, and is held during a write. It is taken before Replica.mutex.
 	mutex   sync.Mutex
-	saved   readiness.Record
+	file    *control.File
 	savedAt time.Time
-	// hasRollbackMarker mirrors the store's marker, which exists from a reported rollback until the ready state is durable again.
+	// hasFailed says that the last save has failed.
+	hasFailed bool
+	// hasRollbackMarker mirrors the store's marker, which exists from a restore or a reported rollback until the ready state is durable again.
 	hasRollbackMarker bool
 
 	holes holeRecord
 }
 
-// MarkRestored makes the next replica on a copied or rolled-back store recovering, and makes it wait for every relay.
+// MarkRestored makes the next replica on a copied or rolled-back store recovering, with a new incarnation and no trust in its heads.
 func MarkRestored(restored *store.Store) error {
-	return errors.Join(restored.MarkFleetRecordStale(), restored.PutSettings(RecoveringSetting()), restored.Sync())
+	return errors.Join(restored.SetRollbackMarker(true), restored.PutSettings(RecoveringSetting()), restored.Sync())
 }
 
-// loadRecord follows loadDevices. Without a current record, any known relay may be the source of the blocks on the disk.
-func (r *Replica) loadRecord() {
-	f, table := &r.record, r.devices.table
-	data, isStale := r.store.ReadFleetRecord()
-	record, err := readiness.DecodeRecord(data)
-	if err != nil || record.Name != r.config.Name {
-		record, isStale = readiness.Record{Name: r.config.Name, IsRenamed: err == nil}, true
+// openRecord reads the record, or else that of a released build.
+func (r *Replica) openRecord() (err error) {
+	f := &r.record
+	if f.file, err = r.store.OpenControlFile(recordFileName, recordSpareBytes); err != nil {
+		return err
 	}
-	isStale = r.removeForgottenSources(&record) || isStale
-	for _, name := range record.SourceRelays {
-		table.AddRelay(name)
+	record, decodeError := readiness.DecodeRecord(f.file.Get())
+	if released, isStale := r.store.ReadReleasedFleetRecord(); decodeError != nil {
+		record, decodeError = readiness.DecodeReleasedRecord(released)
+		record.IsReady = record.IsReady && !isStale
 	}
-	if isStale || f.isRolledBack {
-		record.IsComplete = false
-		record.AddSourceRelays(table.ListRelays()...)
-	} else {
-		f.saved = record
+	if decodeError != nil || record.Name != r.config.Name {
+		record = readiness.Record{Name: r.config.Name, IsRenamed: decodeError == nil}
+	}
+	if f.hasRollbackMarker, err = r.store.HasRollbackMarker(); f.hasRollbackMarker {
+		record.IsReady, record.ShownHeads = false, nil
 	}
 	f.current = record
+	return err
 }
 
-// chooseSalvagedState returns the state of a replica whose store has been salvaged as it started. It precedes loadRecord.
+// chooseSalvagedState returns the state of a replica whose store has been salvaged as it started.
 func (r *Replica) chooseSalvagedState() (store.Setting, error) {
-	data, isStale := r.store.ReadFleetRecord()
-	record, decodeError := readiness.DecodeRecord(data)
-	if wasReady := decodeError == nil && !isStale && record.IsReady && record.Name == r.config.Name; !wasReady {
+	record := &r.record.current
+	if !record.IsReady {
 		return RecoveringSetting(), nil
 	}
 	// A relay has lost its device table too, and must get the marks of the tablets from the other relays.
-	needsDevices := r.config.IsRelay && len(record.SourceRelays) > 0
+	needsDevices := r.config.IsRelay && len(record.Relays) > 0
 	if r.store.IsRebuiltWhole() && r.store.View().End >= record.Mark.MergedCount && r.areMerged(r.readHoleRecord()) && !needsDevices {
 		return makeStateSetting(readiness.Durable{State: StateReady, Epoch: record.Mark.Epoch}, r.config.RunID), nil
 	}
 	// A further rebuild must not take the salvaged log for the one that was served.
-	if record.IsReady = false; r.store.WriteFleetRecord(record.Encode()) == nil {
+	if record.IsReady = false; r.record.file.Save(record.Encode()) == nil {
 		return RecoveringSetting(), nil
 	}
-	return RecoveringSetting(), r.store.MarkFleetRecordStale()
+	return RecoveringSetting(), r.store.RemoveControlFile(recordFileName)
 }
 
-// saveRecord writes the record if it has changed. A change of the mark's counts alone waits
-// for deviceSaveInterval, unless now is zero. It takes the mutex itself, and the next call retries a failure.
+// loadRecord enters the relays and the rows of the record in the device table. Those of a device that the previous CA had revoked are void.
+func (r *Replica) loadRecord() {
+	record, table, forgotten := &r.record.current, r.devices.table, r.devices.revoked.forgotten
+	for _, name := range record.Relays {
+		if !forgotten[name] {
+			table.AddRelay(name)
+		}
+	}
+	for _, rows := range record.Rows {
+		table.GetRowSet().Join(rows, false)
+	}
+	table.GetRowSet().RemoveDevices(forgotten)
+	record.Relays, record.Rows, r.record.holes.saved = nil, nil, r.readHoleRecord()
+}
+
+// saveRecord writes the record if it has changed, and then starts the sessions whose entries it has added. A change that a crash may undo waits
+// for deviceSaveInterval, unless now is zero, as in Close. It takes the mutex itself, and the next call retries a failure.
 func (r *Replica) saveRecord(now time.Time) {
 	f := &r.record
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	r.mutex.Lock()
-	r.raiseOwnMark()
-	if r.config.IsRelay {
-		// A relay merges the blocks of all others through the tree and through its tablets.
-		f.current.AddSourceRelays(r.devices.table.ListRelays()...)
+	r.adoptIncarnation()
+	isReady := r.updateRecord(now.IsZero())
+	started, ownRows := r.addEntries()
+	isUrgent := f.isUrgent
+	f.isUrgent = false
+	var data []byte
+	if isUrgent || f.hasFailed || now.IsZero() || now.Sub(f.savedAt).Abs() >= deviceSaveInterval {
+		data = r.encodeRecord(ownRows)
 	}
-	f.current.Mark, f.current.IsComplete = r.devices.table.GetMark(r.config.Name), r.readiness.machine.KnowsSourceRelays()
-	isReady := r.readiness.machine.GetCurrent().State == StateReady
-	f.current.IsRenamed, f.current.IsReady = f.current.IsRenamed && !isReady, isReady
-	next := f.current
 	needsMarker := (f.isRolledBack || f.hasRollbackMarker) && !isReady
 	r.mutex.Unlock()
 	if isReady {
 		r.saveHoleRecord(now)
 	}
-	// On a full disk the marker is the only durable evidence of the rollback, since every write below fails.
+	// The marker is an empty file, which a full disk accepts even if it copies on write.
 	if needsMarker != f.hasRollbackMarker && r.store.SetRollbackMarker(needsMarker) == nil {
 		f.hasRollbackMarker = needsMarker
 	}
-	if next.DiffersOnlyInCounts(&f.saved) && (next.Mark == f.saved.Mark || now.Sub(f.savedAt).Abs() < deviceSaveInterval && !now.IsZero()) {
-		return
+	if data != nil && (f.hasFailed || !bytes.Equal(data, f.file.Get())) {
+		r.writeRecord(now, data, isUrgent)
 	}
-	if err := r.store.WriteFleetRecord(next.Encode()); err != nil {
-		// A record that lacks a source relay must not pass for a complete one. Outdated counts are harmless.
-		isMisleading := f.saved.IsComplete && (!next.IsComplete || !slices.Equal(next.SourceRelays, f.saved.SourceRelays) || f.saved.IsReady && !isReady)
-		if isMisleading && r.store.MarkFleetRecordStale() == nil {
-			f.saved = readiness.Record{}
-		}
+	if len(started) > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.startExchanges(started, ownRows)
+	}
+}
+
+// updateRecord copies the machine's state to the record.
+func (r *Replica) updateRecord(isClosing bool) (isReady bool) {
+	f, machine := &r.record, r.readiness.machine
+	r.raiseOwnMark()
+	previous := f.current
+	isReady = machine.GetCurrent().State == StateReady
+	f.current.Mark, f.current.ShownHeads = r.devices.table.GetMark(r.config.Name), machine.GetShownHeads()
+	f.current.IsRenamed, f.current.IsReady = f.current.IsRenamed && !isReady, isReady
+	if isClosing && isReady {
+		f.current.SetShownHeads(store.ListRefs(r.store.View().Heads))
+	}
+	if !r.config.IsRelay && isReady && !previous.IsReady {
+		f.current.SavedHeads.SetDefault(store.ListRefs(r.store.View().Heads))
+		r.renewEntries() // They spread Row.HasServed.
+	}
+	f.isUrgent = f.isUrgent || previous.IsReady != isReady || previous.Mark.Epoch != f.current.Mark.Epoch || !slices.Equal(previous.ShownHeads, f.current.ShownHeads)
+	return isReady
+}
+
+func (r *Replica) encodeRecord(ownRows readiness.DeviceRows) []byte {
+	record := r.record.current
+	if record.Relays = r.devices.table.ListRelays(); !r.config.IsRelay {
+		record.Rows = r.devices.table.GetRowSet().ListCarried()
+	}
+	if len(ownRows.Rows) > 0 {
+		record.Rows = append(record.Rows, ownRows)
+	}
+	return record.Encode()
+}
+
+// writeRecord removes a record that would mislead the next run, which then draws an incarnation. The node goes on, since it may have the only copy of a write.
+func (r *Replica) writeRecord(now time.Time, data []byte, isUrgent bool) {
+	f := &r.record
+	err := f.file.Save(data)
+	if f.hasFailed, f.savedAt = err != nil, now; err == nil {
+		err = r.store.RemoveReleasedFleetRecord()
+	} else if isUrgent {
+		err = errors.Join(err, r.store.RemoveControlFile(recordFileName), r.store.RemoveReleasedFleetRecord())
+	}
+	if err != nil {
 		r.logger.Debug("the fleet record is unsaved, and the write will be retried", "error", err)
-		return
-	}
-	f.saved, f.savedAt = next, now
-}
-
-// addSourceRelays also tells the connected tablets. That message overtakes the blocks that come from those relays.
-func (r *Replica) addSourceRelays(names ...string) {
-	added := r.record.current.AddSourceRelays(names...)
-	for _, name := range added {
-		r.devices.table.AddRelay(name)
-	}
-	for _, s := range r.sessions {
-		s.sendSourceRelays(added)
-	}
-}
-
-// sendSourceRelays sends names only between two tablets. A relay is itself the source of all that a tablet receives from it.
-func (s *Session) sendSourceRelays(names []string) {
-	if len(names) > 0 && !s.peer.IsRelay && !s.replica.config.IsRelay {
-		s.queue(&wire.SourceRelays{Names: names})
 	}
 }

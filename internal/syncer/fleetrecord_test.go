@@ -10,14 +10,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 // restartWithoutIndex makes the store rebuild its index as it opens, so that only the files outside the index survive.
-func (n *testNode) restartWithoutIndex() {
+func (n *testNode) restartWithoutIndex() { n.changeDiskAndRestartWithoutIndex(func() {}) }
+
+func (n *testNode) changeDiskAndRestartWithoutIndex(changeDisk func()) {
 	t, config := n.network.t, n.config
 	n.close()
+	changeDisk()
 	requireNoError(t, n.fs.RemoveAll("data/index"))
 	var err error
 	config.RunID++
@@ -83,7 +87,7 @@ func newFleetWithUnmetRelay(t *testing.T) splitFleet {
 	return f
 }
 
-func TestRebuiltTabletWaitsOnlyForItsSourceRelays(t *testing.T) {
+func TestRebuiltTabletWithItsExactHeadsWaitsForNoOtherRelay(t *testing.T) {
 	t.Parallel()
 	f := newFleetWithUnmetRelay(t)
 	f.tablet.restartWithoutIndex()
@@ -96,52 +100,70 @@ func TestRebuiltTabletWaitsOnlyForItsSourceRelays(t *testing.T) {
 
 func TestRebuiltTabletWaitsForARelayThatItNeverMet(t *testing.T) {
 	t.Parallel()
-	for name, prepare := range map[string]func(splitFleet){
+	restartWithRecord := func(f splitFleet, record []byte) {
+		f.tablet.changeDiskAndRestartWithoutIndex(func() { requireNoError(t, f.tablet.record.file.Save(record)) })
+	}
+	// meetFar gives the tablet a block that only far has, through peer.
+	meetFar := func(f splitFleet, peer *testNode) {
+		f.far.write("later", 1)
+		f.connect(peer, f.far)
+		f.maintainUntil(time.Minute, "the tablet shows the write", func() bool { return f.tablet.hasKey("later/0") })
+		peer.disconnect()
+	}
+	for name, rebuild := range map[string]func(splitFleet){
 		"the disk is a restored copy": func(f splitFleet) {
 			requireNoError(t, MarkRestored(f.tablet.store))
 			f.tablet.restartInState(StateRecovering)
+			f.tablet.restartWithoutIndex()
 		},
 		"the record is older than the last run": func(f splitFleet) {
-			record, _ := f.tablet.store.ReadFleetRecord()
+			f.tablet.saveRecord(time.Time{})
+			record := f.tablet.record.file.Get()
 			f.tablet.restartInState(StateReady)
 			f.connect(f.tablet, f.near)
 			f.near.write("later", 1)
 			f.maintainFor(2 * deviceSaveInterval)
-			requireNoError(t, f.tablet.store.WriteFleetRecord(record))
+			restartWithRecord(f, record)
 		},
-		"the record is damaged": func(f splitFleet) { requireNoError(t, fileutil.WriteFile(f.tablet.fs, "data/FLEET", make([]byte, 40))) },
-		"it could not save that it has met that relay": func(f splitFleet) {
+		"the process was killed": func(f splitFleet) { restartWithRecord(f, f.tablet.record.file.Get()) },
+		"the record is damaged": func(f splitFleet) {
+			f.tablet.changeDiskAndRestartWithoutIndex(func() {
+				for _, path := range control.ListPaths(f.tablet.fs, "data/control", recordFileName) {
+					requireNoError(t, fileutil.WriteFile(f.tablet.fs, path, make([]byte, 40)))
+				}
+			})
+		},
+		"it could not save that it has run again": func(f splitFleet) {
 			f.tablet.close()
 			f.tablet.fs = errorfs.Wrap(f.tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, "FLEET.tmp") {
+				isWrite := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
+				if isWrite && strings.Contains(operation.Path, "control/") {
 					return syscall.ENOSPC
 				}
 				return nil
 			}))
 			f.tablet.open()
-			link := f.connect(f.tablet, f.far)
-			f.maintainFor(time.Second)
-			link.close(errors.New("cut"))
+			meetFar(f, f.tablet)
+			f.tablet.pruneLog()
+			f.tablet.restartWithoutIndex()
 		},
-		"its source relay has lost its disk": func(f splitFleet) {
-			requireNoError(t, MarkRestored(f.near.store))
-			f.near.restartInState(StateRecovering)
+		"the other relay has lost its disk": func(f splitFleet) {
+			f.near.replaceDisk(StateRecovering)
+			f.tablet.restartWithoutIndex()
 		},
 		"a neighbour has met that relay": func(f splitFleet) {
+			f.tablet.disconnect()
 			neighbour := f.addNode("neighbour", false)
-			links := []*testEnd{f.connect(f.tablet, neighbour)}
-			f.maintainFor(time.Second)
-			links = append(links, f.connect(neighbour, f.far))
-			f.maintainFor(time.Second)
-			for _, link := range links {
-				link.close(errors.New("cut"))
-			}
+			f.connect(f.tablet, neighbour)
+			meetFar(f, neighbour)
+			f.revoked = []string{neighbour.name}
+			f.tablet.pruneLog()
+			f.tablet.restartWithoutIndex()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleetWithUnmetRelay(t)
-			prepare(f)
-			f.tablet.restartWithoutIndex()
+			rebuild(f)
 			f.connect(f.tablet, f.near)
 			f.tablet.expectAwaitedAfter(time.Minute, "far")
 			f.connect(f.near, f.far)
@@ -160,8 +182,8 @@ func TestRebuildAtOpenWaitsForTheHeadsOfItsHoles(t *testing.T) {
 		uplink.close(errors.New("cut"))
 	}
 	writer.write("shown", 20)
-	requireNoError(t, writer.store.Sync())
-	carrier.copyLog(writer)
+	writer.shareOnlyWith(carrier)
+	writer.disconnect()
 	carrier.pruneLog()
 	relay.write("other", 100) // These make up the block count.
 	network.maintainFor(time.Second)

@@ -1,21 +1,10 @@
 package syncer
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
-
-func (f splitFleet) disconnectNode(node *testNode) {
-	for _, end := range f.ends {
-		if end.node == node {
-			end.close(errors.New("cut"))
-		}
-	}
-}
 
 // replaceGateways disconnects outageCount gateways for good, one in each round. After each outage but the last, the holder uploads through a new one.
 // If hasCopy is set, each new gateway has the holder's blocks, and announces them as its own upload.
@@ -24,7 +13,7 @@ func (f gatewayFleet) replaceGateways(outageCount int, hasCopy bool) {
 	f.connect(f.tablet, f.near)
 	f.tablet.expectNotReadyFor(3 * time.Second)
 	for index := range outageCount - 1 {
-		f.disconnectNode(gateway)
+		gateway.disconnect()
 		if gateway = f.addNode(fmt.Sprint("gateway ", index), false); hasCopy {
 			gateway.copyLog(f.holder)
 			gatewayFleet{splitFleet: f.splitFleet, holder: gateway}.resumeStalledUpload(f.near)
@@ -35,7 +24,7 @@ func (f gatewayFleet) replaceGateways(outageCount int, hasCopy bool) {
 		}
 		f.tablet.expectNotReadyFor(25 * time.Second)
 	}
-	f.disconnectNode(gateway)
+	gateway.disconnect()
 	f.resumeStalledUpload(f.far)
 	f.runFor(time.Minute)
 }
@@ -48,18 +37,18 @@ func TestReplacedDiskFollowsAnUploadAcrossGatewayOutages(t *testing.T) {
 			f := newGatewayFleet(t)
 			f.replaceGateways(5, hasCopy)
 			f.tablet.expectNotReadyFor(time.Second)
-			f.disconnectNode(f.holder)
+			f.holder.disconnect()
 			f.connect(f.far, f.holder)
 			f.expectTabletReadyWithKey("site/2999")
 		})
 	}
 }
 
-func TestKnownFaultSixthGatewayOutageEndsTheUploadBarrier(t *testing.T) {
+func TestReplacedDiskWaitsAcrossSixGatewayOutages(t *testing.T) {
 	t.Parallel()
 	f := newGatewayFleet(t)
 	f.replaceGateways(6, false)
-	knownfault.ExpectFailure(t, f.tablet.State() != StateReady, "the tablet is ready without site/2999 while its holder uploads it")
+	f.tablet.expectAwaitedAfter(time.Second, f.holder.name)
 }
 
 func TestUploadsAfterTheAwaitedOneCauseNoFurtherRound(t *testing.T) {
@@ -77,7 +66,7 @@ func TestUploadsAfterTheAwaitedOneCauseNoFurtherRound(t *testing.T) {
 	other.resumeStalledUpload(f.far)
 	f.tablet.expectNotReadyFor(25 * time.Second)
 	uplink.bytesPerStep = 0
-	f.disconnectNode(other.holder)
+	other.holder.disconnect()
 	other.resumeStalledUpload(f.near)
 	f.expectTabletReadyWithKey("site/2999")
 }

@@ -3,12 +3,8 @@ package syncer
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
 // gatewayFleet has a holder that uploads, through gateway, what the replaced disk of the tablet had shown. The tablet is not connected.
@@ -107,7 +103,7 @@ func TestReplacedDiskWaitsForAnUploadAcrossEveryGatewayRestart(t *testing.T) {
 	}
 }
 
-func TestRestartsOfAGatewayWithoutUploadsDoNotBlockARecovery(t *testing.T) {
+func TestRestartsOfAGatewayLeaveOnlyTheHolderAwaited(t *testing.T) {
 	t.Parallel()
 	f := newGatewayFleet(t)
 	f.connect(f.tablet, f.near)
@@ -116,9 +112,9 @@ func TestRestartsOfAGatewayWithoutUploadsDoNotBlockARecovery(t *testing.T) {
 		f.restartGateway(f.gateway)
 		f.runFor(5 * time.Second)
 	}
-	if f.tablet.State() != StateReady {
-		t.Fatalf("the tablet is %v 80 s after the holder has left, expected ready", f.tablet.State())
-	}
+	f.tablet.expectAwaitedAfter(time.Second, f.holder.name)
+	f.connect(f.holder, f.near)
+	f.tablet.expectReadyWithKey("site/2999")
 }
 
 func TestReplacedDiskWaitsAcrossRestartsOfASecondHopGateway(t *testing.T) {
@@ -142,13 +138,12 @@ func TestReplacedDiskWaitsAcrossRestartsOfASecondHopGateway(t *testing.T) {
 	f.expectTabletReadyWithKey("site/2999")
 }
 
-// The gateway announces an upload at most once a second.
-func TestKnownFaultRestartBeforeAGatewayAnnouncesAnUpload(t *testing.T) {
+func TestReplacedDiskWaitsAcrossAGatewayRestartAtTheStartOfAnUpload(t *testing.T) {
 	t.Parallel()
 	f := gatewayFleet{splitFleet: newSplitFleet(t, false)}
 	f.gateway, f.holder = f.addNode("gateway", false), f.addNode("holder", false)
 	f.tablet.write("site", 3000)
-	f.holder.copyLog(f.tablet)
+	f.tablet.shareOnlyWith(f.holder)
 	f.tablet.replaceDisk(StateJoining)
 	f.connect(f.near, f.far)
 	f.connect(f.gateway, f.near)
@@ -163,43 +158,12 @@ func TestKnownFaultRestartBeforeAGatewayAnnouncesAnUpload(t *testing.T) {
 	f.runFor(3 * time.Second)
 	f.resumeStalledUpload(f.gateway)
 	f.runFor(time.Minute)
-	knownfault.ExpectFailure(t, f.tablet.State() != StateReady, "the tablet is ready without site/2999 while its holder uploads it")
+	if f.tablet.State() == StateReady {
+		t.Error("the tablet is ready without site/2999 while its holder uploads it")
+	}
 }
 
-// A node of an earlier release forwards an answer without Heads.HasGatewayRestart.
-func TestKnownFaultFifthGatewayRestartBehindAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	f := newGatewayFleet(t)
-	f.connect(f.tablet, f.far)
-	slices.Reverse(f.ends) // In this order, a forwarded answer stays in an outbox between two steps.
-	runWithoutField := func(duration time.Duration) {
-		for deadline := f.now.Add(duration); f.now.Before(deadline); f.step() {
-			for _, end := range f.ends {
-				for index, frame := range end.outbox {
-					m, err := wire.Decode(frame)
-					requireNoError(t, err)
-					if heads, isHeads := m.(*wire.Heads); isHeads {
-						heads.HasGatewayRestart = false
-						end.outbox[index] = wire.Encode(heads)
-					}
-				}
-			}
-		}
-	}
-	runWithoutField(3 * time.Second)
-	for index := range 5 {
-		if f.tablet.State() == StateReady {
-			t.Fatalf("the tablet is ready after %d restarts, expected it to wait across 4", index)
-		}
-		f.restartGateway(f.gateway)
-		runWithoutField(3 * time.Second)
-		f.resumeStalledUpload(f.gateway)
-		runWithoutField(40 * time.Second)
-	}
-	knownfault.ExpectFailure(t, f.tablet.State() != StateReady, "the tablet is ready without site/2999 while its holder uploads it")
-}
-
-func TestKnownFaultGatewayInARestartLoopBlocksARecovery(t *testing.T) {
+func TestGatewayInARestartLoopDoesNotBlockARecovery(t *testing.T) {
 	t.Parallel()
 	f := newGatewayFleet(t)
 	f.connect(f.tablet, f.near)
@@ -215,5 +179,7 @@ func TestKnownFaultGatewayInARestartLoopBlocksARecovery(t *testing.T) {
 	if !f.tablet.hasKey("site/2999") {
 		t.Fatal("the tablet lacks site/2999, expected all that it had shown")
 	}
-	knownfault.ExpectFailure(t, f.tablet.State() == StateReady, "the tablet waits for writes that were made after its start")
+	if f.tablet.State() != StateReady {
+		t.Error("the tablet waits for writes that were made after its start")
+	}
 }

@@ -19,13 +19,9 @@ func (r *Replica) checkDevices(now time.Time, isGossipDue bool) {
 	if isGossipDue || r.devices.table.HasNewFact() {
 		r.observeDevices(now)
 		for updates := range slices.Chunk(r.devices.table.TakeUpdates(now), wire.MaxDevicesPerFrame) {
-			m := encodeDevices(updates)
-			for _, s := range r.sessions {
-				if s.exchangesDevices() {
-					s.queueForwarded(m)
-				}
-			}
+			r.sendToRelays(encodeDevices(updates))
 		}
+		r.publishRows()
 	}
 	if isGossipDue {
 		r.sendNextSummary()
@@ -40,6 +36,20 @@ func (r *Replica) checkDevices(now time.Time, isGossipDue bool) {
 		if mark := r.devices.table.GetMark(s.peer.Name); s.hasHello && !mark.IsZero() && mark.RunID != s.hello.RunID && mark != s.device.sentMark {
 			s.device.sentMark = mark
 			s.queue(&wire.Mark{Mark: mark})
+		}
+	}
+}
+
+func (r *Replica) publishRows() {
+	for _, m := range wire.SplitRows(r.devices.table.TakeRowUpdates()) {
+		r.sendToRelays(m)
+	}
+}
+
+func (r *Replica) sendToRelays(m wire.Message) {
+	for _, s := range r.sessions {
+		if s.exchangesDevices() {
+			s.queueForwarded(m)
 		}
 	}
 }
@@ -67,7 +77,7 @@ func (r *Replica) sendNextSummary() {
 func (s *Session) sendSummary(isReply bool) {
 	table := s.replica.devices.table
 	s.device.summarizedDigest = table.GetDigest()
-	s.queue(&wire.DeviceSummary{Digests: table.Summarize(), IsReply: isReply})
+	s.queue(&wire.DeviceSummary{Digests: table.Summarize(), IsReply: isReply, RowDigest: table.GetRowDigest()})
 }
 
 var errDevicesFromTablet = errors.New("peer sent a part of the device table, which only relays exchange")
@@ -82,7 +92,7 @@ func (s *Session) handleDeviceSummary(m *wire.DeviceSummary) error {
 		return nil
 	}
 	table := s.replica.devices.table
-	s.device.pendingSlots = table.ListDifferences(m.Digests)
+	s.device.pendingSlots, s.device.hasOtherRows = table.ListDifferences(m.Digests), m.RowDigest != table.GetRowDigest()
 	if !m.IsReply && !table.MatchesSummary(m.Digests) {
 		s.sendSummary(true)
 	}
@@ -97,15 +107,22 @@ func (s *Session) sendPendingDevices() {
 	if len(slots) == 0 || s.outboxBytes > maxOutboxBytes {
 		return
 	}
-	devices := make([]readiness.Device, len(slots))
+	table, devices := s.replica.devices.table, make([]readiness.Device, len(slots))
+	var rowList []readiness.DeviceRows
 	for i, slot := range slots {
-		devices[i] = s.replica.devices.table.GetDevice(slot)
+		devices[i] = table.GetDevice(slot)
+		if rows := table.GetRowSet().GetRows(devices[i].Name); len(rows.Rows) > 0 && s.device.hasOtherRows {
+			rowList = append(rowList, rows)
+		}
 	}
 	s.device.pendingSlots = s.device.pendingSlots[len(slots):]
 	s.queue(encodeDevices(devices))
+	for _, m := range wire.SplitRows(rowList) {
+		s.queueForwarded(m)
+	}
 	if request := s.device.deferredRequest; request != nil && len(s.device.pendingSlots) == 0 {
 		s.device.deferredRequest = nil
-		s.sendHeads(request)
+		s.handleHeadsRequest(request)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -220,13 +221,16 @@ func (e *testEnd) receiveFrame(frame []byte) {
 	}
 }
 
-// receive gives each hello the revision and the capabilities of this build.
+// receive gives each hello the revision and the capabilities of this build, and follows that of a tablet with its first rows.
 func (e *testEnd) receive(messages ...wire.Message) {
 	for _, m := range messages {
-		if hello, isHello := m.(*wire.Hello); isHello {
+		hello, isHello := m.(*wire.Hello)
+		if isHello {
 			hello.Revision, hello.Capabilities = wire.Revision, wire.ListCapabilities()
 		}
-		e.receiveFrame(wire.Encode(m))
+		if e.receiveFrame(wire.Encode(m)); isHello && !e.Session.peer.IsRelay {
+			e.receiveFrame(wire.Encode(&wire.Rows{}))
+		}
 	}
 }
 
@@ -319,4 +323,42 @@ func (n *testNode) readLink(position uint64) block.Link {
 func (n *testNode) copyLog(source *testNode) {
 	requireNoError(n.network.t, source.store.Sync())
 	n.copyBlocks(source, store.Range{First: source.store.View().Horizon.End, End: source.store.View().End})
+}
+
+func (n *testNode) disconnect() {
+	for _, end := range n.network.ends {
+		if end.node == n {
+			end.close(errors.New("cut"))
+		}
+	}
+}
+
+// shareOnlyWith cuts the node off from its peers, and then connects it to holder until that has its blocks.
+func (n *testNode) shareOnlyWith(holder *testNode) {
+	n.network.t.Helper()
+	n.disconnect()
+	n.network.connect(n, holder)
+	n.network.runUntil(time.Minute, holder.name+" has the blocks of "+n.name, func() bool {
+		return n.store.View() == n.store.GetLatestView() && holder.areMerged(store.ListRefs(n.store.View().Heads))
+	})
+}
+
+// answerQuestion answers the last question of a catch-up, and that of a recovery, that the node has sent on this scripted session.
+func (e *testEnd) answerQuestion(state State, heads ...block.Ref) {
+	e.step()
+	isAnswered := make(map[bool]bool)
+	for _, frame := range slices.Backward(e.sent) {
+		m, err := wire.Decode(frame)
+		requireNoError(e.node.network.t, err)
+		request, isRequest := m.(*wire.HeadsRequest)
+		if !isRequest || request.Questions[0].Name != e.Session.peer.Name || isAnswered[len(request.Selection.NameHashes) > 0] {
+			continue
+		}
+		isAnswered[len(request.Selection.NameHashes) > 0] = true
+		answer := readiness.Answer{Name: e.Session.peer.Name, IsRelay: e.Session.peer.IsRelay, Tag: request.Questions[0].Tag, RunID: e.hello.RunID, State: state}
+		e.receive(&wire.Heads{OriginRunID: request.RunID, Answer: answer, PartCount: 1, Refs: heads})
+	}
+	if len(isAnswered) == 0 {
+		e.node.network.t.Fatalf("%s has not asked %s for its heads", e.node.name, e.Session.peer.Name)
+	}
 }

@@ -6,16 +6,12 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/store"
 )
 
 // holeRecord keeps the heads of the holes outside the index. A start that cannot open the index has to discard it
-// without the proof of CanRebuild, and only these heads then tell when the replica has the discarded state again.
+// without the proof of CanRebuild, and only these heads then tell whether the log has restored that state.
 type holeRecord struct {
-	// unmerged are the recorded heads that a replica which is not ready has yet to merge. Replica.mutex guards it.
-	unmerged []block.Ref
-
-	// fleetRecord.mutex guards the rest. failedAt is the time of the last failed write.
+	// fleetRecord.mutex guards these. failedAt is the time of the last failed write.
 	saved    []block.Ref
 	failedAt time.Time
 }
@@ -36,12 +32,6 @@ func (r *Replica) readHoleRecord() (heads []block.Ref) {
 	return heads
 }
 
-func (r *Replica) loadHoleRecord() {
-	if r.record.holes.saved = r.readHoleRecord(); r.State() != StateReady {
-		r.record.holes.unmerged = slices.Clone(r.record.holes.saved)
-	}
-}
-
 // saveHoleRecord writes the heads if they have changed. It runs under fleetRecord.mutex, and only for a ready replica.
 func (r *Replica) saveHoleRecord(now time.Time) {
 	h, heads := &r.record.holes, listHoleHeads(r.store.View())
@@ -58,17 +48,4 @@ func (r *Replica) saveHoleRecord(now time.Time) {
 		return
 	}
 	h.saved = heads
-}
-
-// countUnmergedHoleHeads returns an upper bound that is 0 once no recorded head is known to be unmerged.
-func (r *Replica) countUnmergedHoleHeads() uint64 {
-	h := &r.record.holes
-	for len(h.unmerged) > 0 {
-		// No lookup will ever find a forked or format 1 head inside a new hole.
-		if status, err := r.store.FindMergeStatus(h.unmerged[0]); err != nil || status == store.StatusUnmerged {
-			break
-		}
-		h.unmerged = h.unmerged[1:]
-	}
-	return uint64(len(h.unmerged))
 }

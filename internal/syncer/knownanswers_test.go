@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -84,34 +82,6 @@ func TestKnownFaultLateEditRevivesAPurgedKey(t *testing.T) {
 	live, err := relay.store.FindVersions([]byte("deleted/0"))
 	requireNoError(t, err)
 	expectFailure(t, len(live) == 0 || live[0].Deleted, "a deleted key has a value that is older than its delete")
-}
-
-func TestKnownFaultRestoredRelaysServeBeforeALateTabletDials(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
-	network.connect(tablet, relays[0])
-	network.maintainFor(10 * time.Second)
-	var backups []vfs.FS
-	for _, relay := range relays {
-		backup := vfs.NewMem()
-		_, err := vfs.Clone(relay.fs, backup, "data", "data")
-		requireNoError(t, err)
-		backups = append(backups, backup)
-	}
-	tablet.write("newer", 1)
-	network.converge(time.Minute, "newer/0")
-	for index, relay := range relays {
-		relay.close()
-		relay.fs = backups[index]
-		relay.open()
-		requireNoError(t, MarkRestored(relay.store))
-		relay.restart()
-		relay.SetSeedsTried()
-	}
-	network.connect(relays[1], relays[0])
-	network.maintainFor(20 * time.Second) // This is the longest interval between the tablet's dials.
-	expectFailure(t, relays[0].State() != StateReady || relays[0].hasKey("newer/0"), "a restored relay serves without a write that it had shown")
 }
 
 // The relay takes the tablet's head for merged, since it has pruned a longer branch of that writer.

@@ -341,12 +341,18 @@ func TestForkReopensATargetThatACountHasCovered(t *testing.T) {
 	tablet.copyLog(long)
 	tablet.pruneLog()
 	head := short.readLink(2).Ref()
-	tablet.readiness.targets.complete = map[string]*targetHeads{"short": {unmerged: []block.Ref{head}}}
-	if tablet.reportTargetProgress(network.now); len(tablet.listTargetHeads(1)) > 0 {
+	tablet.restartInState(StateRecovering)
+	peer := tablet.addEnd(Peer{Name: "short"})
+	peer.receive(makeGreeting("short", 3, false, head)[:2]...)
+	network.runFor(time.Second)
+	peer.answerQuestion(StateReady, head)
+	if network.runFor(time.Second); tablet.readiness.machine.CountUnmergedHeads() > 0 {
 		t.Fatal("expected the tablet to take the short branch for the long one")
 	}
 	requireNoError(t, errors.Join(tablet.store.MarkForks(store.Forks{{Writer: forkedWriter}}), tablet.store.Sync()))
-	if tablet.reportTargetProgress(network.now); len(tablet.listTargetHeads(1)) != 1 {
+	network.runFor(checkInterval)
+	peer.answerQuestion(StateReady, head)
+	if network.runFor(3 * time.Second); tablet.readiness.machine.CountUnmergedHeads() != 1 || tablet.State() == StateReady {
 		t.Error("the target has no unmerged head, expected that of the short branch")
 	}
 }

@@ -38,9 +38,9 @@ func (s *Session) sendAnnouncement(now time.Time) {
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
-		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now), BacklogBlockBytes: s.offer.backlogBlockBytes,
+		HasWaited: now.Before(r.gaps.waitedUntil), BacklogBlockBytes: s.offer.backlogBlockBytes,
 	}
-	a.IsProvisional, a.SalvagedBlocks = r.readiness.machine.IsProvisional(), r.store.CountSalvagedWrites(replication)
+	a.SalvagedBlocks = r.store.CountSalvagedWrites(replication)
 	if s.peer.IsRelay {
 		a.OwnHealth = r.devices.health
 	}
@@ -48,7 +48,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
 		a.Lineage != sent.Lineage || a.SalvagedBlocks != sent.SalvagedBlocks || a.BacklogBlockBytes != sent.BacklogBlockBytes
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
-		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional && a.HasUploads == sent.HasUploads {
+		a.LeadsToRelay == sent.LeadsToRelay {
 		return
 	}
 	// The sample includes the oldest heads, or else newer ones would hide a head that no write links.
@@ -82,6 +82,15 @@ func (s *Session) handleAnnouncement(now time.Time, message *wire.Announce) {
 		}
 		s.replica.requestSchedule(now)
 	}
+}
+
+// getLastEventTime returns the time of the last tick or announcement.
+func (r *Replica) getLastEventTime() time.Time {
+	latest := r.lastTick
+	for _, s := range r.sessions {
+		latest = getLatest(latest, s.offer.receivedAt)
+	}
+	return latest
 }
 
 // evaluateOffer updates the scheduler's view of what the peer has, as of the last lookUpHeads.

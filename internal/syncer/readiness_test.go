@@ -39,18 +39,14 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 	greeting := makeGreeting("restored", 1, false, tablet.readLink(0).Ref())
 	greeting[1].(*wire.Announce).State = StateRecovering
 	stale.receive(greeting[:2]...)
-	stale.receive(&wire.Heads{
-		RequestID: tablet.readiness.machine.GetRequestID(), Name: "restored", IsRelay: true, RunID: stale.hello.RunID,
-		State: StateRecovering, HeadCount: 1, Refs: greeting[1].(*wire.Announce).Heads,
-	})
-	if target := tablet.readiness.targets.complete["restored"]; target == nil {
-		t.Fatal("the tablet has refused the heads of the recovering peer")
-	}
+	stale.answerQuestion(StateRecovering, tablet.readLink(0).Ref())
 	network.runFor(time.Minute)
 	if state := tablet.State(); state != StateRecovering {
 		t.Fatalf("state = %v with %d of 3001 blocks, expected recovering", state, tablet.store.View().End)
 	}
 
+	stale.close(errors.New("cut"))
+	network.revoked = []string{"restored"}
 	network.connect(tablet, current)
 	network.runUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 	if !tablet.hasKey("history/2999") {
@@ -204,10 +200,7 @@ func TestTargetThatAHoleHidesIsReplacedByLaterHeads(t *testing.T) {
 	relay.receive(makeGreeting("relay", 1, false, head)[:2]...)
 	for index, ref := range []block.Ref{hidden, head} {
 		network.runUntil(time.Second, "the tablet requests the heads", func() bool { return relay.countSent(&wire.HeadsRequest{}) > index })
-		relay.receive(&wire.Heads{
-			RequestID: tablet.readiness.machine.GetRequestID(), Name: "relay", IsRelay: true, RunID: relay.hello.RunID,
-			State: StateReady, HeadCount: 1, Refs: []block.Ref{ref},
-		})
+		relay.answerQuestion(StateReady, ref)
 	}
 	network.runUntil(time.Second, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 }

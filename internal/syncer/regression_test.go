@@ -29,9 +29,7 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 	node.SetSeedsTried()
 	earlierRun := node.addEnd(Peer{Name: "peer", IsRelay: true})
 	earlierRun.receive(makeGreeting("peer", 1, false, makeUnknownRef(0xff))...)
-	earlierRun.receive(&wire.Heads{
-		RequestID: node.readiness.machine.GetRequestID(), Name: "peer", IsRelay: true, RunID: 1, State: StateReady, Refs: []block.Ref{makeUnknownRef(0xff)}, HeadCount: 1,
-	})
+	earlierRun.answerQuestion(StateReady, makeUnknownRef(0xff))
 	if network.runFor(time.Second); node.State() != StateRecovering {
 		t.Fatalf("state = %v while a head is awaited, expected recovering", node.State())
 	}

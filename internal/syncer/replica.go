@@ -131,6 +131,7 @@ type Replica struct {
 	readiness      readinessDriver
 	ownPause       ownPause
 	devices        deviceDriver
+	rows           rowDriver
 	upload         uploadState
 	repair         repairClient
 	fill           fillClient
@@ -200,6 +201,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	})
 	var err error
 	if r.partials, err = transfer.OpenPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
+		return nil, err
+	}
+	if err := r.openRecord(); err != nil {
 		return nil, err
 	}
 	if err := r.acceptSalvage(); err != nil {
@@ -294,6 +298,7 @@ func (r *Replica) tickSessions(now time.Time) (next time.Time, isCheckDue bool) 
 	}
 	r.lastTick = now
 	r.ownPause.update(now)
+	r.saveEndHeads()
 	isCheckDue = !now.Before(r.nextCheck)
 	if (r.updateSpace(now) || r.isScheduleStale && !now.Before(r.nextSchedule)) && !isCheckDue {
 		r.updateSchedule(now)
@@ -383,6 +388,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	if !now.Before(r.gaps.nextCheck) {
 		r.queryDistantRelay()
 	}
+	r.checkRows(now)
 	r.checkGaps(now)
 	r.reviewSender(now)
 	r.requestPreferredState(now)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -66,18 +65,4 @@ func (r *Replica) takeRevokedDevices() []store.Setting {
 	revoked.isUnsaved = false
 	lines := append([]string{r.config.FleetID}, slices.Sorted(maps.Keys(revoked.names))...)
 	return []store.Setting{{Name: revokedDevicesSetting, Value: []byte(strings.Join(lines, "\n"))}}
-}
-
-// removeForgottenSources reports whether record had such a relay. Any other relay may then hold what that one had.
-// It saves record at once, since the next save of the device table removes the names from revokedDevicesSetting.
-func (r *Replica) removeForgottenSources(record *readiness.Record) bool {
-	previousCount := len(record.SourceRelays)
-	record.SourceRelays = slices.DeleteFunc(record.SourceRelays, func(name string) bool { return r.devices.revoked.forgotten[name] })
-	if len(record.SourceRelays) == previousCount {
-		return false
-	}
-	record.IsComplete = false
-	record.AddSourceRelays(r.devices.table.ListRelays()...)
-	_ = r.store.WriteFleetRecord(record.Encode()) // saveRecord tries again.
-	return true
 }

@@ -93,6 +93,7 @@ type Session struct {
 	backlog           backlogMeter
 	deliveries        deliveryCounter
 	device            deviceSession
+	rows              rowSession
 	lag               lagState
 	legacy            legacyHorizonState
 	snapshot          snapshotSession
@@ -130,7 +131,6 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.restoreRefusals()
 	s.delayUnplacedFetch(now)
 	s.queue(s.makeHello(version1Mark))
-	s.sendSourceRelays(r.record.current.SourceRelays)
 	s.sendForks()
 	s.askAboutHoles()
 	s.queueEdgeMessages()
@@ -155,6 +155,7 @@ func (s *Session) Close(now time.Time) {
 	if r.sessionsByName[s.peer.Name] == s {
 		delete(r.sessionsByName, s.peer.Name)
 	}
+	s.endExchange(now)
 	s.saveWindow()
 	s.saveUploadEnd()
 	s.saveDiscovery()
@@ -217,6 +218,9 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 	s.answerReadQueries()
 	s.readCounts(now)
 	s.sendHashQuery()
+	if !s.replica.config.IsRelay && !s.rows.maySendBlocks.Load() {
+		return nil, false, nil
+	}
 	s.sender.AnswerValueRequest()
 	if !s.sender.IsSending() {
 		s.answerRepairRequest()
@@ -264,6 +268,9 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	if isActivity(message.control) {
 		s.recordActivity(now)
 	}
+	if message.control == nil {
+		s.saveReceivedRows()
+	}
 	if s.deltas.unresolved != nil && followsPacks(message) {
 		return s.postponeMessage(now, message)
 	}
@@ -302,8 +309,12 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handleForks(m)
 	case *wire.Answer:
 		return s.handleAnswer(now, m)
-	case *wire.Hello, *wire.Mark, *wire.SourceRelays:
-		defer s.replica.saveRecord(now) // A new source relay, or a mark that proves a rollback, is durable before the next message.
+	case *wire.Hello, *wire.Mark:
+		defer s.replica.saveRecord(now) // A new entry, or a mark that proves a rollback, is durable before the next message.
+	case *wire.Rows:
+		if !s.replica.config.IsRelay {
+			defer s.replica.saveRecord(now)
+		}
 	case *wire.Counts:
 		s.handleCounts(now, m)
 		return nil
@@ -327,7 +338,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		}
 		s.hasHello, s.hello = true, *m
 		if err = s.checkDataset(); err == nil {
-			s.recordHello()
+			s.recordHello(now)
 			s.replica.resumeFill(now)
 		}
 	case *wire.Outbox:
@@ -345,16 +356,14 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		s.handleHeadsRequest(m)
 	case *wire.Heads:
 		s.handleHeads(m)
-	case *wire.Tablets:
-		s.handleTablets(m)
+	case *wire.Rows:
+		s.handleRows(m)
 	case *wire.Mark:
 		s.handleMark(m.Mark)
 	case *wire.SnapshotProgress:
 		s.replica.snapshotFiles.permille.Store(m.Permille)
 	case *wire.OtherRelay:
 		s.replica.devices.table.AddRelay(m.Name)
-	case *wire.SourceRelays:
-		s.replica.addSourceRelays(m.Names...)
 	case *wire.Devices:
 		err = s.handleDevices(now, m)
 	case *wire.DeviceSummary:

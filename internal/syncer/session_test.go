@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
@@ -99,7 +100,7 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"unsolicited pruned block", encodeAll(&wire.Pruned{Refs: []block.Ref{{ID: block.ID{1}}}}), nil, "nothing is pruned"},
 		{"endless pack", [][]byte{makePackStart(100, wire.MaxPayloadBytes, 0)}, fullFragment, "does not fit"},
 		{"endless pings", nil, wire.Encode(&wire.Ping{}), "does not read"},
-		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{Devices: []wire.RequestedDevice{{Name: "relay"}}}), "does not read"},
+		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{Questions: []readiness.Question{{Name: "relay"}}}), "does not read"},
 		{"endless fetches", nil, wire.Encode(&wire.Fetch{}), "before the previous one ended"},
 		{"endless read queries", nil, wire.Encode(&wire.Query{Predicate: wire.PredicateReadable}), "too many open queries"},
 		{"endless snapshot requests", nil, wire.Encode(&wire.SnapshotOpen{}), "before the previous one"},
@@ -148,7 +149,7 @@ func TestEndlessListsStayBounded(t *testing.T) {
 		for i := range ids {
 			binary.BigEndian.PutUint64(ids[i].ID[:], uint64(round*len(ids)+i))
 		}
-		faulty.receive(&wire.Gaps{Refs: ids}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}, &wire.Heads{Refs: ids, HeadCount: wire.MaxTargetHeads})
+		faulty.receive(&wire.Gaps{Refs: ids}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}, &wire.Heads{Refs: ids, PartCount: wire.MaxTargetHeads})
 		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, Refs: ids})
 		network.step()
 	}

@@ -18,7 +18,7 @@ import (
 // A small disk has a reserve of a quarter of its size.
 const smallDiskBytes, smallReserveBytes = 2 << 20, 512 << 10
 
-// smallDisk counts the sizes of its files. It omits the index, which a manual store never compacts.
+// smallDisk counts the sizes of its files. It omits the index, which a manual store never compacts, and the preallocated control files.
 type smallDisk struct {
 	vfs.FS
 	// foreignBytes belong to another program.
@@ -27,7 +27,7 @@ type smallDisk struct {
 
 func (d *smallDisk) countBytes(path string) (byteCount int64) {
 	info, err := d.Stat(path)
-	if err != nil || path == "data/index" {
+	if err != nil || path == "data/index" || path == "data/control" {
 		return 0
 	}
 	if !info.IsDir() {

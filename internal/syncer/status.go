@@ -53,10 +53,6 @@ type Status struct {
 	// AwaitedDevices may hold what a replaced disk has shown, and delay its readiness. IsWaitingForRelays says that one is a relay.
 	AwaitedDevices     []string
 	IsWaitingForRelays bool
-	// AwaitedUploaders is the result of readiness.Machine.GetAwaitedUploaders.
-	AwaitedUploaders map[string]string
-	// AwaitedFailingRelays is the result of readiness.Machine.ListFailingRelays.
-	AwaitedFailingRelays []string
 	// BlocksBelowMark is how many fewer blocks a replaced disk has than it had shown and shared.
 	BlocksBelowMark uint64
 	Peers           []PeerStatus
@@ -104,8 +100,6 @@ func (r *Replica) Status(maxMissing int) Status {
 	status.IsSnapshotSuspended = status.SnapshotBytes > 0 && !r.isDownloading() && !r.snapshotClient.AwaitsSender(r.nextCheck)
 	status.IsInstallingSnapshot = r.snapshotClient.GetStep() == download.StepInstalling
 	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
-	status.AwaitedUploaders = r.readiness.machine.GetAwaitedUploaders()
-	status.AwaitedFailingRelays = r.readiness.machine.ListFailingRelays()
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
 	status.UnmergeablePeers = r.listRefusedPeers()
 	status.IsDiskFull = r.space.isFull

@@ -98,7 +98,7 @@ func TestTabletForwardsAHeadsRequestIntoAnotherTree(t *testing.T) {
 	network.runFor(time.Second)
 	neighbour := tablet.addEnd(Peer{Name: "neighbour"})
 	neighbour.receive(&wire.Hello{RunID: 1}, &wire.Route{Path: []uint64{1<<64 - 1}})
-	relayEnd.peer.receive(&wire.HeadsRequest{RequestID: 1, Devices: []wire.RequestedDevice{{Name: "far relay"}}})
+	relayEnd.peer.receive(&wire.HeadsRequest{RunID: 1, Questions: []readiness.Question{{Name: "far relay"}}})
 	if network.step(); neighbour.countSent(&wire.HeadsRequest{}) != 1 {
 		t.Errorf("the neighbour got %d requests, expected 1; its session has the error %v", neighbour.countSent(&wire.HeadsRequest{}), neighbour.err)
 	}
@@ -113,7 +113,7 @@ func TestLeafRelayForwardsAHeadsRequestToATabletOfAnotherTreeOnce(t *testing.T) 
 	bridge := relay.addEnd(Peer{Name: "bridge"})
 	bridge.receive(&wire.Hello{RunID: 1}, &wire.Route{Path: []uint64{1<<64 - 1}})
 	for _, path := range [][]string{{"origin"}, {"origin", "other bridge"}} {
-		relayEnd.receive(&wire.HeadsRequest{RequestID: 1, Path: path, Devices: []wire.RequestedDevice{{Name: "far relay"}}})
+		relayEnd.receive(&wire.HeadsRequest{RunID: 1, Path: path, Questions: []readiness.Question{{Name: "far relay"}}})
 		network.step()
 		if count, stray := bridge.countSent(&wire.HeadsRequest{}), subscriberEnd.countSent(&wire.HeadsRequest{}); count != 1 || stray != 0 {
 			t.Errorf("after the path %q the bridge has %d requests and the subscriber %d, expected 1 and 0", path, count, stray)
@@ -131,7 +131,7 @@ func TestRelayWithoutRelaysForwardsAHeadsRequestToItsTabletsInTurn(t *testing.T)
 	}
 	network.runFor(time.Second)
 	for range 2 {
-		ends[0].receive(&wire.HeadsRequest{RequestID: 1, Devices: []wire.RequestedDevice{{Name: "far relay"}}})
+		ends[0].receive(&wire.HeadsRequest{RunID: 1, Questions: []readiness.Question{{Name: "far relay"}}})
 	}
 	network.step()
 	for _, end := range ends[1:] {
@@ -151,7 +151,7 @@ func TestEachRepeatedHeadsRequestTriesAPeerOutsideTheTree(t *testing.T) {
 	const repetitionCount = 4
 	relay.mutex.Lock()
 	for range 1 + repetitionCount {
-		relay.requestTargets(readiness.Requests{Routed: []string{"far relay"}})
+		relay.requestHeads(nil, readiness.Request{Questions: []readiness.Question{{Name: "far relay"}}})
 	}
 	relay.mutex.Unlock()
 	network.step()
@@ -160,7 +160,7 @@ func TestEachRepeatedHeadsRequestTriesAPeerOutsideTheTree(t *testing.T) {
 	}
 }
 
-// The far relay stays provisional, since it cannot fetch from its ready neighbour.
+// The near relay waits for an absent holder, and reaches the far one through a tablet.
 func TestRepeatedHeadsRequestGetsOnlyABetterAnswer(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
@@ -168,14 +168,13 @@ func TestRepeatedHeadsRequestGetsOnlyABetterAnswer(t *testing.T) {
 	network.connect(near, far)
 	network.connect(tablet, near)
 	network.connect(tablet, far)
+	holder := network.addNode("holder", false)
+	network.connect(holder, near)
 	network.runFor(deviceSaveInterval + time.Second)
 	near.restartInState(StateRecovering)
-	far.restartInState(StateRecovering)
-	tablet.write("later", 1)
 	network.connect(tablet, near)
 	farEnd := network.connect(tablet, far)
-	farEnd.fetch.DelayUntil(network.now.Add(time.Minute))
-	network.runFor(10 * time.Second)
+	network.runFor(20 * time.Second)
 	requestCount, answerCount := farEnd.peer.countSent(&wire.HeadsRequest{}), farEnd.countSent(&wire.Heads{})
 	network.runFor(40 * time.Second)
 	requestCount, answerCount = farEnd.peer.countSent(&wire.HeadsRequest{})-requestCount, farEnd.countSent(&wire.Heads{})-answerCount
@@ -183,6 +182,7 @@ func TestRepeatedHeadsRequestGetsOnlyABetterAnswer(t *testing.T) {
 		t.Fatalf("%d requests got %d answers and the near relay is %v, expected that it asks and waits without an answer",
 			requestCount, answerCount, near.State())
 	}
+	network.connect(holder, far)
 	network.runUntil(30*time.Second, "the near relay is ready", func() bool { return near.State() == StateReady })
 }
 
@@ -192,9 +192,9 @@ func TestAmbiguousTargetIsSentAgainOnlyWithOtherHeads(t *testing.T) {
 	relay := network.addNode("relay", true)
 	end := network.connect(network.addNode("tablet", false), relay)
 	network.runFor(time.Second)
-	held := wire.RequestedDevice{Name: "relay", AnsweredRunID: relay.config.RunID, AmbiguousDigest: relay.store.View().Digest()}
+	held := readiness.Question{Name: "relay", AnsweredRunID: relay.config.RunID, AnsweredState: StateReady, AmbiguousDigest: relay.store.View().Digest()}
 	for expectedCount := range 2 {
-		end.receive(&wire.HeadsRequest{RequestID: 1, Path: []string{"origin"}, Devices: []wire.RequestedDevice{held}})
+		end.receive(&wire.HeadsRequest{RunID: 1, Path: []string{"origin"}, Questions: []readiness.Question{held}})
 		relay.write("later", 1)
 		if network.step(); end.countSent(&wire.Heads{}) != expectedCount {
 			t.Fatalf("the relay has sent %d answers, expected %d", end.countSent(&wire.Heads{}), expectedCount)

@@ -47,7 +47,7 @@ func (r *Replica) listUnidentified() (refs []block.Ref) {
 			addRefs(query.Refs...)
 		}
 	}
-	addRefs(r.listTargetHeads(maxAwaitedBlocks)...)
+	addRefs(r.readiness.machine.ListUnmergedHeads(maxAwaitedBlocks)...)
 	for _, waiter := range r.waiters {
 		addRefs(waiter.ref)
 	}

@@ -10,7 +10,7 @@ import (
 
 // Revision tells apart the builds of one transport.Protocol that cannot sync. Raise it with each
 // incompatible change on any lane. Once a revision is released, a new feature is a Capability instead.
-const Revision = 2
+const Revision = 3
 
 // ErrRevisionMismatch ends a connection with a peer that has another Revision.
 var ErrRevisionMismatch = errors.New("peer has another revision of the protocol")
@@ -34,6 +34,8 @@ type Hello struct {
 	// Capabilities are those that the sender has. The receiver ignores an unknown one.
 	Capabilities []Capability
 	RunID        uint64
+	// IncarnationID changes when the sender loses its disk.
+	IncarnationID uint64
 	// StartCount is the number of blocks that the sender had merged when RunID started.
 	StartCount uint64
 	// Mark is the sender's mark of the receiver.
@@ -57,6 +59,7 @@ func (m *Hello) listFields() []field {
 		{5, "release", makeText(&m.Release)},
 		{6, "revision", makeUint(&m.Revision)},
 		{7, "capabilities", makeList(&m.Capabilities, maxCapabilities, makeUint[Capability])},
+		{8, "incarnation", makeUint(&m.IncarnationID)},
 		{10, "upload-only", makeBool(&m.IsUploadOnly)},
 		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
 	}

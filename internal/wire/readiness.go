@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -11,222 +10,121 @@ import (
 
 // Limits of the messages in this file.
 const (
-	MaxHeadsPerFrame      = 2048
-	MaxTargetHeads        = 64 << 10
-	MaxDevicesPerFrame    = 256
-	maxRecordBytes        = 500
-	MaxRequestedNames     = readiness.MaxRelayCount + readiness.MaxPolledTablets
-	MaxInterruptedUploads = 32
-	MaxSharedHeads        = 256
-	MaxAwaitedHeads       = 256
-	MaxPendingHeads       = MaxHeadsPerFrame
+	MaxHeadsPerFrame   = 2048
+	MaxTargetHeads     = 64 << 10
+	MaxQuestions       = 256
+	MaxDevicesPerFrame = 128
+	maxRecordBytes     = 700
+	maxAnswerParts     = 64 << 10
+	// targetRowBytes is the size at which a further frame starts. The rows of one device take less than 64 KiB.
+	targetRowBytes = 16 << 10
 )
 
-// InterruptedUpload is a tablet that has disconnected before Heads were merged.
-type InterruptedUpload struct {
-	Name  string
-	Heads []block.Ref
-	// IsIncomplete says that the tablet may have had later heads. Heads may then be empty.
-	IsIncomplete bool
+// Rows has contact rows. A tablet sends its first one, even if it is empty, once it has saved its entry for the session.
+type Rows struct {
+	Devices []readiness.DeviceRows
+	// IncarnationID, unless it is 0, replaces Hello.IncarnationID.
+	IncarnationID uint64
 }
 
-func (u *InterruptedUpload) listFields() []field {
-	return []field{
-		{1, "name", makeText(&u.Name)},
-		{2, "heads", makeRefs(&u.Heads, MaxAnnouncedHeads)},
-		{3, "incomplete", makeBool(&u.IsIncomplete)},
+func (m *Rows) listFields() []field {
+	return []field{{1, "devices", makeRows(&m.Devices)}, {2, "incarnation", makeUint(&m.IncarnationID)}}
+}
+
+// SplitRows returns messages with list, each of which fits in a frame.
+func SplitRows(list []readiness.DeviceRows) (messages []*Rows) {
+	var encoded []byte
+	for _, rows := range list {
+		if len(messages) == 0 || len(encoded) >= targetRowBytes {
+			messages, encoded = append(messages, new(Rows)), encoded[:0]
+		}
+		last := messages[len(messages)-1]
+		last.Devices, encoded = append(last.Devices, rows), rows.AppendEncoding(encoded)
 	}
+	return messages
 }
 
-// RequestedDevice is a device whose heads are requested.
-type RequestedDevice struct {
-	Name string
-	// AnsweredRunID is the run whose answer the origin already has, or 0. That run answers again only with a better target:
-	// a final one if IsProvisional is set, or one with other heads if AmbiguousDigest, the Heads.Digest of that answer, is set.
-	AnsweredRunID   uint64
-	IsProvisional   bool
-	AmbiguousDigest block.ID
-	// UploadCutoff is that of the answer. If it is not 0, that run answers again once those uploads have ended.
-	UploadCutoff uint64
-	// ListsTablets asks for Tablets with the names after TabletsAfter, in place of Heads.
-	ListsTablets bool
-	TabletsAfter string
+// rowsValue is an element of a list.
+type rowsValue struct {
+	delimited
+	target *readiness.DeviceRows
 }
 
-// SetUploadCutoff also copies a cutoff other than 0 into an unused AmbiguousDigest, since release 10de175 forwards only that field.
-// The copy has 8 leading zero bytes, and only the run that has issued the cutoff interprets it.
-func (d *RequestedDevice) SetUploadCutoff(cutoff uint64) {
-	if d.UploadCutoff = cutoff; d.AmbiguousDigest == (block.ID{}) {
-		binary.BigEndian.PutUint64(d.AmbiguousDigest[8:], cutoff)
-	}
+func makeRows(target *[]readiness.DeviceRows) value {
+	return makeList(target, targetRowBytes, func(rows *readiness.DeviceRows) value { return rowsValue{target: rows} })
 }
 
-// RestoreUploadCutoff moves the copy of SetUploadCutoff from AmbiguousDigest to UploadCutoff.
-func (d *RequestedDevice) RestoreUploadCutoff() {
-	if d.AmbiguousDigest != (block.ID{}) && binary.BigEndian.Uint64(d.AmbiguousDigest[:8]) == 0 {
-		d.UploadCutoff, d.AmbiguousDigest = binary.BigEndian.Uint64(d.AmbiguousDigest[8:]), block.ID{}
-	}
-}
+func (v rowsValue) isZero() bool                       { return false }
+func (v rowsValue) appendContent(buffer []byte) []byte { return v.target.AppendEncoding(buffer) }
+func (v rowsValue) readContent(reader *codec.Reader)   { *v.target = readiness.ReadDeviceRows(reader) }
+func (v rowsValue) describe(IDNamer) string            { return fmt.Sprintf("%.200s", fmt.Sprint(*v.target)) }
 
-func (d *RequestedDevice) listFields() []field {
-	return []field{
-		{1, "name", makeText(&d.Name)},
-		{2, "answered-run", makeUint(&d.AnsweredRunID)},
-		{3, "provisional", makeBool(&d.IsProvisional)},
-		{4, "ambiguous-digest", makeID(&d.AmbiguousDigest)},
-		{5, "upload-cutoff", makeUint(&d.UploadCutoff)},
-		{6, "lists-tablets", makeBool(&d.ListsTablets)},
-		{7, "tablets-after", makeText(&d.TabletsAfter)},
-	}
-}
-
-// HeadsRequest asks Devices for all their heads. The receiver answers for itself, and forwards the rest.
+// HeadsRequest asks devices for heads. The receiver answers the question for itself, and forwards the rest.
 type HeadsRequest struct {
-	RequestID uint64
-	Devices   []RequestedDevice
+	// RunID is that of the origin.
+	RunID     uint64
+	Questions []readiness.Question
 	// Path has the devices before the sender, starting with the origin.
 	Path []string
 	// RelayDigest covers the relays that the origin knows.
 	RelayDigest uint64
-	// CrossesTablets also forwards the request to the tablets that subscribe to the receiver.
-	CrossesTablets bool
+	// Selection is empty in the request of a catch-up, which is never forwarded.
+	Selection readiness.RowSelection
 }
 
 func (m *HeadsRequest) listFields() []field {
 	return []field{
-		{1, "request", makeUint(&m.RequestID)},
-		{2, "devices", makeStructs(&m.Devices, MaxRequestedNames)},
+		{1, "run", makeUint(&m.RunID)},
+		{2, "questions", makeList(&m.Questions, MaxQuestions, makeQuestion)},
 		{3, "path", makeTexts(&m.Path, MaxRouteLength)},
 		{4, "relay-digest", makeUint(&m.RelayDigest)},
-		{5, "crosses-tablets", makeBool(&m.CrossesTablets)},
+		{6, "selected-names", makeList(&m.Selection.NameHashes, readiness.MaxSelectedNames, makeUint[uint64])},
+		{7, "row-digests", makeList(&m.Selection.Digests, readiness.MaxBucketCount, makeUint[uint64])},
 	}
 }
 
-// Heads is a part of one device's answer to HeadsRequest.
+func makeQuestion(q *readiness.Question) value {
+	return structValue{fields: []field{
+		{1, "name", makeText(&q.Name)},
+		{2, "tag", makeUint(&q.Tag)},
+		{3, "subjects", makeList(&q.SubjectIDs, readiness.MaxQuestionSubjects, makeUint[uint64])},
+		{4, "holder", makeUint(&q.HolderID)},
+		{5, "answered-run", makeUint(&q.AnsweredRunID)},
+		{6, "answered-state", makeBoundedUint(&q.AnsweredState, readiness.StateReady)},
+		{7, "ambiguous-digest", makeID(&q.AmbiguousDigest)},
+	}}
+}
+
+// Heads is a part of one device's answer to HeadsRequest. The answer has the Refs, Rows and relays of all PartCount parts.
 type Heads struct {
-	RequestID uint64
+	OriginRunID uint64
 	// Path has the devices after the receiver, starting with the origin of the request.
-	Path    []string
-	Name    string
-	IsRelay bool
-	RunID   uint64
-	State   readiness.State
-	// IsProvisional is as in readiness.Answer.
-	IsProvisional bool
-	// Refs start at Offset among the HeadCount heads. Digest identifies those.
-	Refs              []block.Ref
-	HeadCount, Offset int
-	Digest            block.ID
-	// The last part names the devices that Name knows. Relays is empty if RelayDigest matched.
-	Relays, Tablets   []string
-	HasUnnamedTablets bool
-	// UploadCutoff is as in readiness.Answer.
-	UploadCutoff uint64
-	// FormerRelays have been enrolled again as tablets. They are sent with Relays.
-	FormerRelays []string
-	// HasMergedUploads and Uploader are as in readiness.Answer.
-	HasMergedUploads bool
-	Uploader         string
-	// InterruptedUploads, in the last part, is either empty or has every upload that keeps HasMergedUploads from being set.
-	InterruptedUploads []InterruptedUpload
-	// SharedHeads, in the last part of a tablet's direct answer, may be empty. The rest of its history consists
-	// of blocks from the origin, and of own writes that it had sent to no peer OnlineMilliseconds ago.
-	SharedHeads        []block.Ref
-	OnlineMilliseconds uint64
-	// UptimeMilliseconds is readiness.Answer.Uptime.
-	UptimeMilliseconds uint64
-	// HasStorageError says that UploadCutoff is not 0, and that the commits of the device fail.
-	// AwaitedHeads, in every part of such an answer, is either empty or covers every upload before UploadCutoff.
-	HasStorageError bool
-	AwaitedHeads    []block.Ref
-	// HasGatewayRestart is as in readiness.Answer. InterruptedUploads is then empty.
-	HasGatewayRestart bool
-	// PendingHeads, in every part of an answer with HasStorageError, is either empty or covers the uploads that keep UploadCutoff open.
-	// HasMergedUploads, InterruptedUploads and HasGatewayRestart then describe the end of that cutoff, for a receiver that has merged them.
-	PendingHeads []block.Ref
-}
-
-// SetNamedHeads sets PendingHeads, or AwaitedHeads if that says the same, since release ca10ffe reads only that field. It needs HasMergedUploads.
-func (m *Heads) SetNamedHeads(heads []block.Ref) {
-	if m.HasMergedUploads && len(heads) <= MaxAwaitedHeads {
-		m.AwaitedHeads = heads
-	} else {
-		m.PendingHeads = heads
-	}
-}
-
-// SetUploadCutoff also copies a cutoff other than 0 into the Digest of a routed answer, since release 10de175 does not forward UploadCutoff.
-// The copy has 4 zero bytes, 4 bytes of the digest and the cutoff.
-func (m *Heads) SetUploadCutoff(cutoff uint64) {
-	if m.UploadCutoff = cutoff; cutoff != 0 && len(m.Path) > 0 {
-		clear(m.Digest[:4])
-		binary.BigEndian.PutUint64(m.Digest[8:], cutoff)
-	}
-}
-
-// GetUploadCutoff returns the argument of SetUploadCutoff.
-func (m *Heads) GetUploadCutoff() uint64 {
-	if m.UploadCutoff == 0 && binary.BigEndian.Uint32(m.Digest[:4]) == 0 {
-		return binary.BigEndian.Uint64(m.Digest[8:])
-	}
-	return m.UploadCutoff
+	Path []string
+	readiness.Answer
+	Part, PartCount int
+	Refs            []block.Ref
+	Rows            []readiness.DeviceRows
+	// Relays and FormerRelays, which have been enrolled again as tablets, are omitted if RelayDigest matched.
+	Relays, FormerRelays []string
 }
 
 func (m *Heads) listFields() []field {
 	return []field{
-		{1, "request", makeUint(&m.RequestID)},
+		{1, "origin-run", makeUint(&m.OriginRunID)},
 		{2, "path", makeTexts(&m.Path, MaxRouteLength)},
 		{3, "name", makeText(&m.Name)},
 		{4, "relay", makeBool(&m.IsRelay)},
 		{5, "run", makeUint(&m.RunID)},
 		{6, "state", makeBoundedUint(&m.State, readiness.StateReady)},
 		{7, "refs", makeRefs(&m.Refs, MaxHeadsPerFrame)},
-		{8, "offset", makeBoundedUint(&m.Offset, MaxTargetHeads)},
-		{9, "head-count", makeBoundedUint(&m.HeadCount, MaxTargetHeads)},
+		{8, "part", makeBoundedUint(&m.Part, maxAnswerParts)},
+		{9, "part-count", makeBoundedUint(&m.PartCount, maxAnswerParts)},
 		{10, "digest", makeID(&m.Digest)},
 		{11, "relays", makeTexts(&m.Relays, readiness.MaxRelayCount)},
-		{12, "tablets", makeTexts(&m.Tablets, readiness.MaxPolledTablets)},
-		{13, "unnamed-tablets", makeBool(&m.HasUnnamedTablets)},
-		{14, "provisional", makeBool(&m.IsProvisional)},
-		{15, "upload-cutoff", makeUint(&m.UploadCutoff)},
-		{16, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
-		{17, "merged-uploads", makeBool(&m.HasMergedUploads)},
-		{18, "uploader", makeText(&m.Uploader)},
-		{19, "interrupted-uploads", makeStructs(&m.InterruptedUploads, MaxInterruptedUploads)},
-		{20, "shared-heads", makeRefs(&m.SharedHeads, MaxSharedHeads)},
-		{21, "online-ms", makeUint(&m.OnlineMilliseconds)},
-		{22, "uptime-ms", makeUint(&m.UptimeMilliseconds)},
-		{23, "storage-error", makeBool(&m.HasStorageError)},
-		{24, "awaited-heads", makeRefs(&m.AwaitedHeads, MaxAwaitedHeads)},
-		{25, "gateway-restart", makeBool(&m.HasGatewayRestart)},
-		{26, "pending-heads", makeRefs(&m.PendingHeads, MaxPendingHeads)},
-	}
-}
-
-func (m *Heads) validate() error {
-	if m.Offset+len(m.Refs) > m.HeadCount {
-		return fmt.Errorf("%w: %d heads at offset %d exceed the count %d", codec.ErrMalformed, len(m.Refs), m.Offset, m.HeadCount)
-	}
-	return nil
-}
-
-// Tablets is a page of the tablets that the device Name knows. RequestID and Path are as in Heads.
-type Tablets struct {
-	RequestID uint64
-	Path      []string
-	Name      string
-	// Names are sorted, and follow After.
-	After string
-	Names []string
-}
-
-func (m *Tablets) listFields() []field {
-	return []field{
-		{1, "request", makeUint(&m.RequestID)},
-		{2, "path", makeTexts(&m.Path, MaxRouteLength)},
-		{3, "name", makeText(&m.Name)},
-		{4, "after", makeText(&m.After)},
-		{5, "names", makeTexts(&m.Names, readiness.MaxTabletsPerPage)},
+		{12, "tag", makeUint(&m.Tag)},
+		{13, "incarnation", makeUint(&m.IncarnationID)},
+		{14, "rows", makeRows(&m.Rows)},
+		{15, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
 	}
 }
 
@@ -248,13 +146,6 @@ type OtherRelay struct{ Name string }
 
 func (m *OtherRelay) listFields() []field { return []field{{1, "name", makeText(&m.Name)}} }
 
-// SourceRelays has names that the sender, a tablet, has in readiness.Record.SourceRelays. The receiver adds them to its own.
-type SourceRelays struct{ Names []string }
-
-func (m *SourceRelays) listFields() []field {
-	return []field{{1, "names", makeTexts(&m.Names, readiness.MaxRelayCount)}}
-}
-
 // Devices has records of the device table, as readiness.Device encodes them. Only relays exchange them.
 type Devices struct{ Records [][]byte }
 
@@ -268,10 +159,16 @@ type DeviceSummary struct {
 	Digests []uint64
 	// IsReply says that the summary answers the receiver's, and needs none in return.
 	IsReply bool
+	// RowDigest covers all rows. Unless it differs too, the records come without their rows.
+	RowDigest uint64
 }
 
 func (m *DeviceSummary) listFields() []field {
-	return []field{{1, "digests", makeList(&m.Digests, readiness.MaxBucketCount, makeUint[uint64])}, {2, "reply", makeBool(&m.IsReply)}}
+	return []field{
+		{1, "digests", makeList(&m.Digests, readiness.MaxBucketCount, makeUint[uint64])},
+		{2, "reply", makeBool(&m.IsReply)},
+		{3, "row-digest", makeUint(&m.RowDigest)},
+	}
 }
 
 func (m *DeviceSummary) validate() error {

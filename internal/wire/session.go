@@ -46,8 +46,6 @@ type Announce struct {
 	// Digest covers all heads.
 	Digest block.ID
 	State  readiness.State
-	// IsProvisional is as in readiness.Answer.
-	IsProvisional bool
 	// Epoch is as in readiness.Mark.
 	Epoch uint64
 	// End counts the merged blocks.
@@ -75,8 +73,6 @@ type Announce struct {
 	IsFull bool
 	// LeadsToRelay says that the sender is a tablet with a relay among its subscribers, or among theirs.
 	LeadsToRelay bool
-	// HasUploads says that the sender is a tablet that has yet to merge blocks from other tablets.
-	HasUploads bool
 }
 
 func (m *Announce) listFields() []field {
@@ -94,13 +90,15 @@ func (m *Announce) listFields() []field {
 		{29, "backlog-block-bytes", makeUint(&m.BacklogBlockBytes)},
 		{9, "health", makeText(&m.Health)},
 		{19, "blocked", makeBool(&m.IsBlocked)},
-		{15, "provisional", makeBool(&m.IsProvisional)},
 		{20, "unstored", makeUint(&m.UnstoredBlocks)},
 		{21, "waited", makeBool(&m.HasWaited)},
 		{23, "lineage", makeUint(&m.Lineage)},
 		{25, "full", makeBool(&m.IsFull)},
 		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
-		{14, "uploads", makeBool(&m.HasUploads)},
+		{11, "awaited-count", makeUint(&m.AwaitedCount)},
+		{12, "first-awaited", makeText(&m.AwaitedNames[0])},
+		{13, "second-awaited", makeText(&m.AwaitedNames[1])},
+		{16, "third-awaited", makeText(&m.AwaitedNames[2])},
 	}
 }
 

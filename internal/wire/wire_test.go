@@ -34,7 +34,13 @@ func fillValue(target reflect.Value, number uint64) {
 		target.Set(reflect.MakeSlice(target.Type(), 1, 1))
 		fillValue(target.Index(0), number)
 	case reflect.Array:
-		target.Index(0).SetUint(number)
+		if target.Type().Elem().Kind() == reflect.Uint8 {
+			target.Index(0).SetUint(number)
+			return
+		}
+		for i := range target.Len() {
+			fillValue(target.Index(i), uint64(i+1))
+		}
 	case reflect.Bool:
 		target.SetBool(true)
 	case reflect.String:

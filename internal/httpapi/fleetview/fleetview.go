@@ -4,6 +4,7 @@ package fleetview
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -60,14 +61,26 @@ func AssessDevices(devices []dagkv.FleetDevice) []Device {
 	for i, device := range devices {
 		description := descriptions[device.Condition]
 		assessed[i] = Device{device, description.severity, description.label, description.action}
-		if device.Condition == dagkv.ConditionFault {
+		switch {
+		case device.Condition == dagkv.ConditionFault:
 			assessed[i].Label = cmp.Or(faultLabels[device.Health], description.label)
-		} else if device.Condition == dagkv.ConditionRelayOffline && device.IsConnected {
+		case device.Condition == dagkv.ConditionRelayOffline && device.IsConnected:
 			assessed[i].Label = "Relay has no connections"
+		case device.Condition == dagkv.ConditionBlocked && device.AwaitedCount > 0:
+			assessed[i].Action = describeWait(device)
 		}
 	}
 	slices.SortFunc(assessed, func(a, b Device) int { return cmp.Or(compareUrgency(a, b), compareNames(a.Name, b.Name)) })
 	return assessed
+}
+
+// describeWait returns the action for a wiped or restored device that waits for others.
+func describeWait(device dagkv.FleetDevice) string {
+	names := strings.Join(device.AwaitedDevices, ", ")
+	if otherCount := device.AwaitedCount - uint64(len(device.AwaitedDevices)); otherCount > 0 {
+		names += fmt.Sprintf(" and %d more", otherCount)
+	}
+	return "It waits for " + names + ", which may have changes that it showed before. Connect them, or revoke any that are lost."
 }
 
 // FilterDevices keeps the devices whose names contain name, in any case, and that have condition, unless it is empty.

@@ -137,3 +137,11 @@ func TestHistoryIsBoundedAndKeepsAShortOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockedDeviceNamesWhomItWaitsFor(t *testing.T) {
+	device := dagkv.FleetDevice{Name: "van", Condition: dagkv.ConditionBlocked, AwaitedCount: 5, AwaitedDevices: []string{"cart", "depot", "truck"}}
+	expected := "It waits for cart, depot, truck and 2 more, which may have changes that it showed before. Connect them, or revoke any that are lost."
+	if action := AssessDevices([]dagkv.FleetDevice{device})[0].Action; action != expected {
+		t.Errorf("action = %q, expected %q", action, expected)
+	}
+}

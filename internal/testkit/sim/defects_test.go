@@ -39,7 +39,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.NoProbeBackoff:         `.*an idle link carries`,
 	defect.ServeWithoutContact:    `readiness: .* before it has caught up with a peer`,
 	defect.ServeAfterOnePeer:      `readiness: .* at first contact`,
-	defect.NoProvisionalAnswer:    `readiness: .* for the recovering`,
+	defect.JoinRecoveringPeer:     `readiness: .* for the recovering`,
 	defect.RecoverAfterRestart:    `readiness: .* after a normal restart`,
 	defect.NoBarrier:              `barrier: `,
 	defect.BarrierTimeout:         `barrier: `,

@@ -49,6 +49,8 @@ type FleetConfig struct {
 	UsesDiscovery bool
 	// FaultyTabletCount tablets have links that stall, are cut and drop silently. It needs UsesDiscovery.
 	FaultyTabletCount int
+	// WipedTabletCount tablets lose their disks, one after another, in the first half of the measurement.
+	WipedTabletCount int
 }
 
 // Cost is what one node uses per second of simulated time.
@@ -80,6 +82,8 @@ type FleetReport struct {
 	// Reader is the mean of the readers, and LastRelay is their source.
 	Reader, LastRelay Cost
 	ConvergenceTime   time.Duration
+	// RecoveryTimes has, for each wiped tablet, the time from its start until it is ready.
+	RecoveryTimes []time.Duration
 }
 
 // measuredWrite has the latency of its last replica so far.
@@ -104,6 +108,8 @@ type fleet struct {
 	stallStarts map[int][]time.Duration
 	// isSlowed is indexed like nodes.
 	isSlowed []bool
+	// recoveryTimes is FleetReport.RecoveryTimes.
+	recoveryTimes []time.Duration
 }
 
 // histogram counts durations by millisecond.
@@ -149,6 +155,9 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	for _, tablet := range tablets[:config.FaultyTabletCount] {
 		f.startLinkFaults(tablet)
 	}
+	for index, tablet := range tablets[:config.WipedTabletCount] {
+		f.schedule(config.Duration/2*time.Duration(index+1)/time.Duration(config.WipedTabletCount), func() { f.wipeTablet(tablet) })
+	}
 	f.runFor(config.Duration)
 	f.isWriting = false
 	report := FleetReport{
@@ -158,6 +167,7 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	}
 	report.TabletSourceChanges, report.RelaySourceChanges = countSourceChanges(tablets), countSourceChanges(relays)
 	report.ConvergenceTime = f.runUntil(convergenceTimeout, f.compareDigests)
+	report.RecoveryTimes = f.recoveryTimes
 	report.TabletCopies, report.RelayCopies = computeCopies(tablets), computeCopies(relays)
 	f.reportLatencies(&report)
 	report.SlowestReplicaFloor, report.LastReplicaFloor = f.computeFloors(tablets[:config.FaultyTabletCount])
@@ -209,9 +219,10 @@ func (f *fleet) buildTopology() {
 		n := f.addNode(index < relayCount, vfs.NewMem())
 		n.syncDelay, n.maintenanceDelay = fleetSyncDelay, maintenanceRetryDelay
 		f.latencies = append(f.latencies, histogram{})
-		if n.isRelay {
+		if index < relayCount+f.config.WipedTabletCount {
 			n.disk = vfs.NewCrashableMem()
-		} else {
+		}
+		if !n.isRelay {
 			// Thousands of stores share one process, and the cache only has to hold the live packs.
 			n.storeOptions.CacheBytes = 256 << 10
 		}
@@ -266,6 +277,10 @@ func (f *fleet) runWriters() {
 			return
 		}
 		n := drawElement(f.world, f.nodes[f.config.RelayCount:][:f.config.TabletCount]...)
+		if !n.isReady() {
+			f.runWriters()
+			return
+		}
 		key, value := f.generator.GenerateWrite()
 		write := &store.Write{Author: n.name, Now: f.getTime(), Operations: []store.Operation{{Key: []byte(key), Value: value}}}
 		parentCount := len(n.process.store.Tips().Heads)

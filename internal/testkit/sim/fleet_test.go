@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -51,5 +52,21 @@ func TestDiscoveredFleetOutlivesARelayAndFaultyLinks(t *testing.T) {
 	}
 	if report.LastReplicaFloor < stallDuration || report.LatencyP99 > 6*time.Second || report.TabletCopies > 1.02 {
 		t.Errorf("report = %+v, expected stalls, a p99 of at most 6s and at most 1.02 copies per block at tablets", report)
+	}
+}
+
+// Every tablet keeps writing, and its link keeps stalling and dropping.
+func TestWipedTabletsRecoverAmongSixtyRelays(t *testing.T) {
+	t.Parallel()
+	config := FleetConfig{
+		Seed: 1, RelayCount: 60, TabletCount: 120, WritesPerSecond: 10, Duration: 40 * time.Second,
+		UsesDiscovery: true, FaultyTabletCount: 120, WipedTabletCount: 10,
+	}
+	report, err := RunFleet(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log(report.RecoveryTimes); len(report.RecoveryTimes) != config.WipedTabletCount || slices.Max(report.RecoveryTimes) > config.Duration/2 {
+		t.Errorf("the recoveries took %v, expected %d that end while the fleet writes", report.RecoveryTimes, config.WipedTabletCount)
 	}
 }

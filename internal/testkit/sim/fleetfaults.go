@@ -4,6 +4,10 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // A faulty access link has the faults of the scenario fleet-1000. The intervals are means of exponential distributions.
@@ -37,6 +41,35 @@ func (f *fleet) repeatFault(meanInterval, duration time.Duration, inject func())
 			f.schedule(duration, func() { f.repeatFault(meanInterval, duration, inject) })
 		}
 	})
+}
+
+// wipeTablet restarts n with an empty disk. It must serve again with each block that it had shown and that a relay has.
+func (f *fleet) wipeTablet(n *node) {
+	shown := n.process.view.Heads
+	n.restartDelay = 0
+	n.crashNow(crashPowerLoss)
+	n.disk, n.diskNumber, f.isSlowed[n.index], f.seenEnds[n.index] = vfs.NewCrashableMem(), n.diskNumber+1, true, 0
+	isOnRelay := func(head store.Head) bool {
+		return slices.ContainsFunc(f.nodes[:f.config.RelayCount], func(relay *node) bool { return relay.hasMerged(head) })
+	}
+	shown, startedAt := slices.DeleteFunc(slices.Clone(shown), func(head store.Head) bool { return !isOnRelay(head) }), f.now
+	var checkRecovery func()
+	checkRecovery = func() {
+		if !n.isReady() {
+			f.schedule(10*time.Millisecond, checkRecovery)
+		} else if f.recoveryTimes = append(f.recoveryTimes, f.now-startedAt); slices.ContainsFunc(shown, func(head store.Head) bool { return !n.hasMerged(head) }) {
+			f.failf("%s is ready without a block that it had shown", n.name)
+		}
+	}
+	checkRecovery()
+}
+
+func (n *node) hasMerged(head store.Head) bool {
+	if n.process == nil {
+		return false
+	}
+	isMerged, _ := n.process.store.IsMerged(head.Ref())
+	return isMerged
 }
 
 // crossAccessLink returns the earliest time at which bytes that reach the access link of n at the time at can have crossed it.

@@ -1,13 +1,11 @@
 package syncer
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -26,7 +24,7 @@ func newFailingRelayFleet(t *testing.T, headCount int) *failingRelayFleet {
 	f.runWithLinks(deviceSaveInterval + time.Second)
 	f.holder = f.addNode("holder", false)
 	f.tablet.addHeads(headCount)
-	f.holder.copyLog(f.tablet)
+	f.tablet.shareOnlyWith(f.holder)
 	f.tablet.replaceDisk(StateJoining)
 	failsWrites.Store(true)
 	return f
@@ -64,7 +62,7 @@ func (f *failingRelayFleet) expectStateAfter(duration time.Duration, expected St
 
 func TestFailingRelayNamesTheHeadsThatAnAnnouncementOmits(t *testing.T) {
 	t.Parallel()
-	for _, headCount := range []int{2 * wire.MaxAnnouncedHeads, 2 * wire.MaxAwaitedHeads} {
+	for _, headCount := range []int{2 * wire.MaxAnnouncedHeads, 512} {
 		t.Run(fmt.Sprint(headCount), func(t *testing.T) {
 			t.Parallel()
 			f := newFailingRelayFleet(t, headCount)
@@ -121,50 +119,21 @@ func TestLaterWritesDoNotPostponeARecoveryBesideAFailingRelay(t *testing.T) {
 	f.expectStateAfter(0, StateReady)
 }
 
-func TestUploadThatLeavesAFailingRelayIsFollowed(t *testing.T) {
+func TestFailingRelayDoesNotBlockARecoveryWithThousandsOfHeads(t *testing.T) {
 	t.Parallel()
-	for name, movesUpload := range map[string]bool{"to another relay": true, "for good": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFailingRelayFleet(t, 2*wire.MaxAnnouncedHeads)
-			// This tablet keeps the cutoff of far open.
-			other := f.addNode("other", false)
-			other.write("other", 1)
-			f.addLink(other, f.far)
-			f.addLink(other, f.near)
-			f.holder.write("site", 3000)
-			f.startRecovery(f.near)
-			uplink := f.connect(f.far, f.holder)
-			f.runWithLinks(time.Second)
-			uplink.close(errors.New("cut"))
-			if f.expectStateAfter(5*time.Second, StateJoining); movesUpload {
-				uplink = f.connect(f.near, f.holder)
-				uplink.bytesPerStep = 100
-				f.runWithLinks(time.Second)
-				stallUpload(uplink)
-				f.expectStateAfter(time.Minute, StateJoining)
-				uplink.bytesPerStep, uplink.credit = 0, 0
-			}
-			if f.expectStateAfter(time.Minute, StateReady); f.tablet.hasKey("site/2999") != movesUpload {
-				t.Fatalf("hasKey(site/2999) = %t, expected %t", !movesUpload, movesUpload)
-			}
-		})
-	}
-}
-
-func TestKnownFaultFailingRelayBlocksARecoveryWithThousandsOfHeads(t *testing.T) {
-	t.Parallel()
-	f := newFailingRelayFleet(t, wire.MaxPendingHeads+1)
+	f := newFailingRelayFleet(t, wire.MaxHeadsPerFrame+1)
 	f.addLink(f.holder, f.far)
 	f.addLink(f.holder, f.near)
 	f.startRecovery(f.near)
 	if f.runWithLinks(time.Minute); f.tablet.store.View().Digest() != f.holder.store.View().Digest() {
 		t.Fatal("the tablet lacks blocks of the holder")
 	}
-	knownfault.ExpectFailure(t, f.tablet.State() == StateReady, "a tablet with every block waits for a relay that cannot commit")
+	if f.tablet.State() != StateReady {
+		t.Error("a tablet with every block waits for a relay that cannot commit")
+	}
 }
 
-func TestKnownFaultFailingTabletOfAFailingRelayBlocksARecovery(t *testing.T) {
+func TestFailingTabletOfAFailingRelayDoesNotBlockARecovery(t *testing.T) {
 	t.Parallel()
 	f := newFailingRelayFleet(t, 1)
 	gateway := f.addNode("gateway", false)
@@ -178,5 +147,7 @@ func TestKnownFaultFailingTabletOfAFailingRelayBlocksARecovery(t *testing.T) {
 	if f.runWithLinks(time.Minute); f.tablet.store.View().Digest() != f.holder.store.View().Digest() {
 		t.Fatal("the tablet lacks blocks of the holder")
 	}
-	knownfault.ExpectFailure(t, f.tablet.State() == StateReady, "a tablet with every block waits for two nodes that cannot commit")
+	if f.tablet.State() != StateReady {
+		t.Error("a tablet with every block waits for two nodes that cannot commit")
+	}
 }

@@ -71,15 +71,11 @@ func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 			neighbour.write("site", 3000)
 			f.runFor(3 * time.Second)
 		}},
-		"exported writes": {isAwaited: true, afterWipe: func(_ splitFleet, neighbour, _ *testNode) {
-			neighbour.write("site", 3000)
-			neighbour.RecordExport()
-		}},
 		"writes beside another peer": {isAwaited: true, beforeWipe: func(f splitFleet, neighbour, other *testNode) {
 			f.connect(neighbour, other)
 			neighbour.write("site", 3000)
 		}},
-		"merge after the disconnect": {isAwaited: true, afterWipe: func(_ splitFleet, neighbour, other *testNode) {
+		"merge after the disconnect": {afterWipe: func(_ splitFleet, neighbour, other *testNode) {
 			other.write("site", 3000)
 			neighbour.copyLog(other)
 		}},
@@ -104,7 +100,7 @@ func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 				neighbour.write("later", 1)
 			}
 		}},
-		"blocks from another tablet": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, other *testNode) {
+		"blocks from another tablet": {afterWipe: func(f splitFleet, neighbour, other *testNode) {
 			other.write("site", 3000)
 			f.connect(neighbour, other)
 			f.runUntil(5*time.Second, "the neighbour has the blocks", func() bool { return neighbour.hasKey("site/2999") })
@@ -118,16 +114,18 @@ func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 	}
 }
 
-func TestKnownFaultOfflineWritesOfARestartedNeighbourAreAwaited(t *testing.T) {
+func TestOfflineWritesOfARestartedNeighbourAreNotAwaited(t *testing.T) {
 	t.Parallel()
 	isAwaited := awaitsDepartedNeighbour(t, nil, func(_ splitFleet, neighbour, _ *testNode) {
 		neighbour.write("site", 3000)
 		neighbour.restartInState(StateReady)
 	})
-	expectFailure(t, !isAwaited, "the tablet waits for writes that it cannot have shown")
+	if isAwaited {
+		t.Error("the tablet waits for writes that it cannot have shown")
+	}
 }
 
-func TestKnownFaultOfflineWritesAreAwaitedAboveTheLimitOfLinkedHeads(t *testing.T) {
+func TestOfflineWritesThatLinkManyHeadsAreNotAwaited(t *testing.T) {
 	t.Parallel()
 	// Each write links 22 heads that the tablet has.
 	isAwaitedAfterWrites := func(writeCount int) bool {
@@ -144,8 +142,7 @@ func TestKnownFaultOfflineWritesAreAwaitedAboveTheLimitOfLinkedHeads(t *testing.
 			}
 		})
 	}
-	if isAwaitedAfterWrites(2) {
-		t.Fatal("the tablet waits after 2 writes, expected readiness below the limit")
+	if isAwaitedAfterWrites(2) || isAwaitedAfterWrites(3) {
+		t.Error("the tablet waits for writes that it cannot have shown")
 	}
-	expectFailure(t, !isAwaitedAfterWrites(3), "the tablet waits for writes that it cannot have shown")
 }

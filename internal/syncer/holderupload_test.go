@@ -17,6 +17,12 @@ func (f splitFleet) expectTabletReadyWithKey(key string) {
 	f.tablet.expectReadyWithKey(key)
 }
 
+// startSessionWith connects the tablet to neighbour for long enough that its relay hears of that.
+func (f splitFleet) startSessionWith(neighbour *testNode) {
+	f.connect(f.tablet, neighbour)
+	f.runFor(100 * time.Millisecond)
+}
+
 func TestReplacedDiskWaitsForAnUploadAcrossARelayRestart(t *testing.T) {
 	t.Parallel()
 	f := newSplitFleet(t, false)
@@ -54,63 +60,15 @@ func TestReplacedDiskWaitsForAnAnnouncementBehindQueuedBlocks(t *testing.T) {
 	f.runFor(5 * time.Second)
 	neighbour.write("photo", 1)
 	f.runFor(2 * time.Second)
+	f.startSessionWith(neighbour)
 	// The link stays in the middle of a frame for 10 s.
 	uplink.bytesPerStep, uplink.credit, uplink.reportsPartialFrames = 10, -10_000, true
 	f.tablet.write("site", 20)
-	neighbour.copyLog(f.tablet)
+	f.tablet.shareOnlyWith(neighbour)
 	f.tablet.replaceDisk(StateJoining)
 	f.runFor(2 * time.Second)
 	f.connect(f.tablet, f.near)
 	f.expectTabletReadyWithKey("site/19")
-}
-
-// A relay of release 10de175 forwards a request without RequestedDevice.UploadCutoff.
-func TestUploadBarrierEndsAcrossARelayThatDropsTheCutoff(t *testing.T) {
-	t.Parallel()
-	f := newSplitFleet(t, false)
-	f.startUploadOfShownWrites(f.far)
-	link := f.connect(f.tablet, f.near)
-	droppedCount := 0
-	for deadline := f.now.Add(time.Minute); f.tablet.State() != StateReady && f.now.Before(deadline); f.step() {
-		for index, frame := range link.peer.outbox {
-			m, err := wire.Decode(frame)
-			requireNoError(t, err)
-			if request, isRequest := m.(*wire.HeadsRequest); isRequest && request.Devices[0].UploadCutoff != 0 {
-				request.Devices[0].UploadCutoff = 0
-				link.peer.outbox[index] = wire.Encode(request)
-				droppedCount++
-			}
-		}
-	}
-	if f.tablet.State() != StateReady || !f.tablet.hasKey("site/2999") || droppedCount == 0 {
-		t.Fatalf("the tablet is %v after %d dropped cutoffs, expected ready with site/2999 after at least one", f.tablet.State(), droppedCount)
-	}
-}
-
-// A relay of release 10de175 forwards an answer without the fields that describe uploads.
-func TestUploadIsAwaitedAcrossARelayThatDropsTheCutoffOfAnAnswer(t *testing.T) {
-	t.Parallel()
-	f := newSplitFleet(t, false)
-	f.startUploadOfShownWrites(f.far)
-	f.connect(f.tablet, f.near)
-	slices.Reverse(f.ends) // In this order, a forwarded answer stays in an outbox between two steps.
-	droppedCount := 0
-	for deadline := f.now.Add(time.Minute); f.tablet.State() != StateReady && f.now.Before(deadline); f.step() {
-		for _, end := range f.ends {
-			for index, frame := range end.outbox {
-				m, err := wire.Decode(frame)
-				requireNoError(t, err)
-				if heads, isHeads := m.(*wire.Heads); isHeads && heads.Name == f.far.name {
-					heads.UploadCutoff, heads.HasMergedUploads, heads.Uploader, heads.InterruptedUploads = 0, false, "", nil
-					end.outbox[index] = wire.Encode(heads)
-					droppedCount++
-				}
-			}
-		}
-	}
-	if f.tablet.State() != StateReady || !f.tablet.hasKey("site/2999") || droppedCount == 0 {
-		t.Fatalf("the tablet is %v after %d changed answers, expected ready with site/2999 after at least one", f.tablet.State(), droppedCount)
-	}
 }
 
 func TestStatusNamesTheTabletOfAnAwaitedUpload(t *testing.T) {
@@ -118,7 +76,7 @@ func TestStatusNamesTheTabletOfAnAwaitedUpload(t *testing.T) {
 	f := newSplitFleet(t, false)
 	neighbour, _ := f.startUploadOfShownWrites(f.near)
 	f.connect(f.tablet, f.near)
-	f.runUntil(5*time.Second, "the status names the uploader", func() bool { return f.tablet.Status(0).AwaitedUploaders[f.near.name] == neighbour.name })
+	f.runUntil(5*time.Second, "the status names the uploader", func() bool { return slices.Equal(f.tablet.Status(0).AwaitedDevices, []string{neighbour.name}) })
 }
 
 func TestReplacedDiskWaitsForAForwardedUpload(t *testing.T) {
@@ -195,7 +153,7 @@ func TestReplacedDiskWaitsForTheStateBehindAnUnreadableBlock(t *testing.T) {
 			network.runFor(deviceSaveInterval + time.Second)
 			link.close(errors.New("cut"))
 			wiped.write("shown", 10)
-			holder.copyLog(wiped)
+			wiped.shareOnlyWith(holder)
 			holder.SetLostBlocks([]block.Hash{wiped.readLink(5).Hash})
 			if wiped.replaceDisk(StateJoining); isRelay {
 				network.connect(holder, wiped)
@@ -292,11 +250,8 @@ func TestReplacedDiskFollowsAnUploadFromARelayThatHasNotAnswered(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newSplitFleet(t, false)
 			neighbour, uplink := f.startUploadOfShownWrites(f.far)
-			for _, end := range f.ends {
-				if end.node == f.far {
-					end.close(errors.New("cut"))
-				}
-			}
+			f.runFor(100 * time.Millisecond) // The near relay hears of the session with the neighbour.
+			f.far.disconnect()
 			f.connect(f.tablet, f.near)
 			f.tablet.expectNotReadyFor(2 * time.Second)
 			uplink = f.moveUpload(uplink, neighbour, f.near, 2)
@@ -317,7 +272,7 @@ func startUploadWithAWithheldBlock(t *testing.T) (relay, wiped, holder *testNode
 	network.connect(wiped, relay)
 	network.runFor(deviceSaveInterval + time.Second)
 	wiped.write("shown", 10)
-	holder.copyLog(wiped)
+	wiped.shareOnlyWith(holder)
 	holder.SetFaults([]block.Hash{wiped.readLink(5).Hash}, false)
 	wiped.replaceDisk(StateJoining)
 	uplink = network.connect(relay, holder)
@@ -335,7 +290,7 @@ func TestReplacedDiskWaitsForAHolderThatRefusesItsStateOnce(t *testing.T) {
 	wiped.expectReadyWithKey("shown/9")
 }
 
-func TestPersistentRefusalsEndAnUploadAcrossReconnects(t *testing.T) {
+func TestPersistentRefusalsDoNotEndTheWaitForAHolder(t *testing.T) {
 	t.Parallel()
 	for _, reconnects := range []bool{false, true} {
 		relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
@@ -345,9 +300,7 @@ func TestPersistentRefusalsEndAnUploadAcrossReconnects(t *testing.T) {
 				uplink = relay.network.connect(relay, holder)
 			}
 		}
-		if wiped.State() != StateReady {
-			t.Errorf("with reconnects = %t the device is %v 25 s after the first refusal, expected ready", reconnects, wiped.State())
-		}
+		wiped.expectAwaitedAfter(time.Second, holder.name)
 	}
 }
 
@@ -397,7 +350,7 @@ func TestTwoBriefRefusalsDoNotEndAnUpload(t *testing.T) {
 	}
 }
 
-func TestLostBlockEndsAnUploadOverShortConnections(t *testing.T) {
+func TestLostBlockDoesNotEndTheWaitForAHolderOverShortConnections(t *testing.T) {
 	t.Parallel()
 	for _, offlineDuration := range []time.Duration{5 * time.Second, 14 * time.Second, 30 * time.Second, 70 * time.Second} {
 		relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
@@ -407,13 +360,10 @@ func TestLostBlockEndsAnUploadOverShortConnections(t *testing.T) {
 			relay.network.maintainFor(offlineDuration)
 			uplink = relay.network.connect(relay, holder)
 		}
-		if wiped.State() != StateReady {
-			t.Errorf("with offlineDuration = %v the device is %v after 3 connections, expected ready", offlineDuration, wiped.State())
-		}
+		wiped.expectAwaitedAfter(time.Second, holder.name)
 	}
 }
 
-// In the first 15 s of the stall, the gateway's last block would make the relay probe it.
 func TestReplacedDiskWaitsForAnAnnouncementThatIsQueuedForAGateway(t *testing.T) {
 	t.Parallel()
 	for _, gatewayCount := range []int{1, 2} {
@@ -430,9 +380,10 @@ func TestReplacedDiskWaitsForAnAnnouncementThatIsQueuedForAGateway(t *testing.T)
 				f.runFor(5 * time.Second)
 				neighbour.write("photo", 1)
 				f.runFor(2 * time.Second)
+				f.startSessionWith(neighbour)
 				stallUpload(uplink)
 				f.tablet.write("site", 20)
-				neighbour.copyLog(f.tablet)
+				f.tablet.shareOnlyWith(neighbour)
 				f.tablet.replaceDisk(StateJoining)
 				f.runFor(stallDuration)
 				f.connect(f.tablet, f.near)
