@@ -63,7 +63,7 @@ class ReleasedFleet:
         wait_for_convergence([self.relay, second_relay, self.killed])
         self.links[1].set_enabled(True)
         wait_for_convergence(self.nodes)
-        require(self.pruned.get_counter("snapshots_installed") == 1, f"set-up: the tablet took no snapshot: {describe_node(self.pruned)}")
+        wait_until(lambda: self.pruned.get_counter("snapshots_installed") == 1, 10, "set-up: the tablet has taken a snapshot")
         for commit in commits:
             self.binary = build_release(commit)
             for node in [*self.nodes, second_relay]:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The only relay has pruned a confirmed write, and one bit flips in each table of its index that lacks the value. The operator starts it without that index, as the error says.
-Once it is forced to be ready, it must have the write again.
+It has no peer, so the operator moves that index into a new dataset, as operations.md says. The relay must then have the write.
 
 TEST_CONTROL=1 flips no bit.
 """
@@ -31,7 +31,11 @@ if not IS_CONTROL:
             with open(f"{relay.data_directory}/index/{name}", "r+b") as table:
                 os.pwrite(table.fileno(), bytes([table.read(1)[0] ^ 1]), 0)
     open(f"{relay.data_directory}/index.replaced", "w").close()
-relay.flags += ["--force-ready"]
+    relay.start()
+    stop_node(relay)
+    damaged_directory = shutil.move(relay.data_directory, f"{WORK_DIRECTORY}/damaged")
+    run_cli("init", "--data", relay.data_directory, "--credentials", relay.credentials)
+    shutil.move(f"{damaged_directory}/index", f"{relay.data_directory}/index.retained-1")
 relay.start()
 poll_until(lambda: relay.get("order/1")[0] == 200, 30)
 exported = run_cli("export", "--data", relay.data_directory)

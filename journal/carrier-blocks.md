@@ -28,8 +28,11 @@ so nothing records progress, and one function serves orphans, dropped staged wri
   write the removal once their memtable or run has a carrier.
 - The first version stored an obsolete version as a removal. That would have turned an inference from a floor into a name, which spreads to peers.
 - The second release recorded no reissue, so a later rebuild finds its originals again. Their carriers would double each value. A small recognizer remains for that, in the migration package.
+- An original that arrived after its carrier merged blindly, and revived its version if that was superseded meanwhile. The index now has the last carried dot of each writer,
+  and only the blocks up to it take the lookups of a carrier.
+- A salvage takes a clone's blocks for its own, and could end the outbox entry on that branch, whose count then confirmed the other. It now carries a writer whose stored blocks repeat a dot.
 
 ## What remains
 
 - A carrier keeps its `supersedes`. If a destroyed block overwrote a version, that version stays as a conflict. The reissue guessed from the writer, which is wrong for a clone and after a revert.
-- An original that merges as a block after its carrier is merged blindly. If its version is superseded, it shows as a conflict until the next scan for a digest applies the name.
+- `dagkv drop-staged` needs three times the size of the own staged blocks, where keeping them needed none. It fails before any change without that space.

@@ -32,13 +32,21 @@ The migration runs in `Open`. The alternative was to serve at once and migrate i
 
 That is one run. By extrapolation a relay with 200 million stored writes takes about eight minutes, so relays are upgraded one at a time.
 
-A start that fails on a full disk would leave a tablet unable to read or to prune. So a failed migration leaves the store open, refuses peers, and is repeated by maintenance.
+A start that fails on a full disk would leave a tablet unable to read or to prune. So a failed migration leaves the store open, and is repeated by maintenance.
+The first version refused peers meanwhile, which would have stranded a tablet that its unsent writes had filled. It now exchanges blocks, and no state.
 The format file has revision 0 meanwhile, and a checksum: without one, a flipped bit turns 4 into 5 or 6, and the node would ask for an upgrade.
 
 `internal/compatibility/migration_test.go` cuts the power at each write of the migration of five released stores, and fills the disk from each write on.
 
+## Counts and marks
+
+`merged_blocks` is now the sum of the context, which omits format 1. The marks of the earlier release would then prove a rollback, so a migration that changes the count raises the epoch once.
+
+A peer can count the heads of a hole and lack its format 1 versions. So a rebuild retains such an index until it has carried them.
+
 ## Limits
 
+- Peers do not detect an old disk image of a format 1 dataset whose first start is its upgrade, since that start raises the epoch.
 - A format 1 version returns as a conflict on a node that lacks its name, if a carrier or a peer's state brings it after every superseding block was pruned.
 - The first release stored nothing that names its last write. If that write and the index are destroyed before the upgrade, no loss is reported.
 - Orphans are not carried by the migration. They wait for the catch-up like any orphan, when the names of the peers are known.

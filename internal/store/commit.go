@@ -115,7 +115,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 func (s *Store) makeView(generation uint64) *View {
 	view := &View{
 		End:             s.frontier.End,
-		BlockCount:      s.frontier.End + uint64(s.frontier.CountOffset),
+		BlockCount:      max(s.frontier.End+uint64(s.frontier.CountOffset), min(s.frontier.End, 1)),
 		IrregularCount:  s.irregularCount,
 		Heads:           s.frontier.Heads,
 		Genesis:         s.frontier.Genesis,

@@ -155,4 +155,9 @@ func (s *Store) checkPositionsAreMigrated() error {
 	return nil
 }
 
-func (s migratedStore) RestageForHole() error { return s.commitDurably(s.restageForHole) }
+func (s migratedStore) RestageForHole() error {
+	return s.commitDurably(func() error {
+		_ = s.saveHoleHeads(s.frontier.History) // They depend on HasDotless. The next prune repeats a failure.
+		return s.restageForHole()
+	})
+}

@@ -15,6 +15,7 @@ type View struct {
 	// End is the length of the log, which has the positions 0 to End - 1.
 	End uint64
 	// BlockCount is the sum of the context. Replicas compare it, since End differs between them after a clone or a repair.
+	// It is 0 only in an empty store, although no context counts a block of format 1.
 	BlockCount uint64
 	// Heads are in log order.
 	Heads []Head

@@ -196,15 +196,19 @@ func TestUnreadableFormat1BlockIsCrossedOnce(t *testing.T) {
 	end := network.connect(tablet, reporter).peer
 	network.maintainFor(2 * time.Second)
 	link := network.connect(tablet, pruned)
-	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("later/1") })
+	network.maintainUntil(time.Minute, "the tablet has the state", func() bool {
+		return tablet.hasKey("later/1") && !tablet.store.View().MayLackDotlessVersions()
+	})
 	link.close(nil) // That peer would identify the block.
+	// The tablet may have asked either relay for its first verification.
+	openCount := end.countSent(&wire.SnapshotOpen{})
 	network.maintainFor(time.Minute)
 	receivedCount := tablet.Counters().BlocksReceived
 	if network.maintainFor(2 * time.Minute); tablet.Counters().BlocksReceived > receivedCount {
 		t.Errorf("the tablet received %d more blocks that its hole has, expected none", tablet.Counters().BlocksReceived-receivedCount)
 	}
-	if end.countSent(&wire.SnapshotOpen{}) > 0 {
-		t.Errorf("the tablet asked the reporter for state %d times, expected none", end.countSent(&wire.SnapshotOpen{}))
+	if added := end.countSent(&wire.SnapshotOpen{}) - openCount; added > 0 {
+		t.Errorf("the tablet asked the reporter for state %d times, expected none", added)
 	}
 	requireSnapshotCount(t, tablet, 1)
 }
