@@ -15,6 +15,7 @@ type View struct {
 	// End is the length of the log, which has the positions 0 to End - 1.
 	End uint64
 	// BlockCount is the sum of the context. Replicas compare it, since End differs between them after a clone or a repair.
+	// It is 0 only in an empty store, although no context counts a block of format 1.
 	BlockCount uint64
 	// Heads are in log order.
 	Heads []Head
@@ -45,7 +46,6 @@ type View struct {
 	// above End that were learned under an earlier generation are void.
 	Generation uint64
 
-	linked     linkedHeads
 	sequence   uint64
 	logOffset  int64
 	superseded chan struct{}
@@ -63,6 +63,11 @@ type headsDigest struct {
 
 // Superseded is closed when a newer view is published.
 func (v *View) Superseded() <-chan struct{} { return v.superseded }
+
+// Follows reports whether v includes the commit of earlier, which may have been a result of GetLatestView.
+func (v *View) Follows(earlier *View) bool {
+	return v.Generation == earlier.Generation && v.sequence >= earlier.sequence
+}
 
 // Digest covers the heads.
 func (v *View) Digest() block.ID {

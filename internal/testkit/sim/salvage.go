@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // salvage describes the writes of the one node that a simulation damages.
@@ -51,7 +51,7 @@ func (s *scenario) destroyWrite() {
 	n.restartDelay = s.drawFaultDuration()
 	n.crashNow(crashPowerLoss)
 	for _, name := range slices.Sorted(maps.Keys(listFileSizes(n.disk, dataDirectory))) {
-		for !strings.HasPrefix(name, indexDirectory) && s.err == nil {
+		for !isInStoreDirectory(name, layout.IndexDirectoryName) && s.err == nil {
 			content, _ := n.disk.UnsafeGetFileDataBuffer(name) // The file was just listed.
 			offset := bytes.Index(content, marker)
 			if offset < 0 {
