@@ -87,7 +87,6 @@ func TestAuthorFindsAForkOfAnEvictedWriter(t *testing.T) {
 	network := newTestNetwork(t)
 	witness, other, author := network.addNode("witness", true), network.addNode("other", false), network.addAuthor()
 	author.writeAsClone("own", 2)
-	writer := author.readLink(1).Dot.Writer
 	other.receiveOtherBranch()
 	other.hideOwnBranch()
 	for range 20 {
@@ -95,10 +94,7 @@ func TestAuthorFindsAForkOfAnEvictedWriter(t *testing.T) {
 		author.write("later", 1)
 	}
 	link := network.connect(author, witness)
-	network.maintainUntil(time.Minute, "the outbox has evicted the forked writer", func() bool {
-		_, isInOutbox := author.store.View().Replication.Outbox.Find(writer)
-		return !isInOutbox && author.countUnreplicated() == 0
-	})
+	network.maintainUntil(time.Minute, "the writes are confirmed", func() bool { return author.countUnreplicated() == 0 })
 	link.close(nil)
 	author.restart()
 	witness.pruneLog()

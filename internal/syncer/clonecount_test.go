@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store/causal"
+	"github.com/norvane/dagkv/internal/journal"
 )
 
 func TestCountOfAMergedBlockOfACloneConfirmsNoWrite(t *testing.T) {
@@ -16,9 +16,14 @@ func TestCountOfAMergedBlockOfACloneConfirmsNoWrite(t *testing.T) {
 	clone.writeBlock(dot, 2, "cloned")
 	tablet.copyLog(clone)
 	tablet.write("later", 1)
-	entry, _ := tablet.store.View().Replication.Outbox.Find(dot.Writer)
-	confirmed, err := tablet.store.VerifyCount(entry, causal.NewEntry(dot, clone.readLink(1).Hash.ID().HashPrefix(), 0), true)
-	if requireNoError(t, err); confirmed != entry {
-		t.Errorf("VerifyCount = %+v, expected no confirmation", confirmed)
+	counts := []journal.Count{journal.MakeCount(clone.readLink(1).Ref())}
+	for _, run := range tablet.store.GetJournal().ListRuns() {
+		if run.GetWriter() != dot.Writer {
+			counts = append(counts, journal.MakeCount(run.Last))
+		}
+	}
+	unverifiable, err := tablet.store.Confirm(journal.Peer{Name: "relay", IsRelay: true}, counts)
+	if requireNoError(t, err); !unverifiable.Contains(dot) || tablet.countUnreplicated() < 4 {
+		t.Errorf("Confirm = %+v with %d unreplicated blocks, expected no confirmation of the 4 writes", unverifiable, tablet.countUnreplicated())
 	}
 }

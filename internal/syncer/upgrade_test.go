@@ -213,7 +213,7 @@ func TestRebuildKeepsAFormat1VersionThatThePeerLacks(t *testing.T) {
 	}
 	tablet.restartWithRebuild()
 	network.connect(tablet, lacking)
-	network.maintainUntil(time.Minute, "the retained index is removed", func() bool { return len(tablet.store.ListUnconfirmedHeads()) == 0 })
+	network.maintainUntil(time.Minute, "the retained index is removed", func() bool { return !tablet.hasRetiredStore() })
 	network.converge(time.Minute, "pruned", "other/0")
 }
 
