@@ -93,6 +93,9 @@ func TestLostBlockWhoseEffectIsLostNeedsARebuild(t *testing.T) {
 		tablet.loseOwnWrite(false)
 		network.connect(tablet, peer)
 		network.maintainUntil(2*refusalGracePeriod, "the tablet asks for a rebuild", tablet.store.HasDamagedIndex)
+		tablet.restartWithRebuild()
+		network.connect(tablet, peer)
+		tablet.waitUntilReady()
 		if loss := tablet.store.GetLoss(); loss.LostCount != 1 || peer.hasKey("lost/0") {
 			t.Fatalf("loss = %+v, expected one block, which no state merge may pass on without its value", loss)
 		}

@@ -122,7 +122,7 @@ func TestSalvagedWritesHaveTheirOwnUploadAge(t *testing.T) {
 	tablet.damageLog(2)
 	tablet.restartWithRebuild()
 	tablet.copyLog(relay)
-	network.runFor(2 * readiness.MaxInFlightAge)
+	network.maintainFor(2 * readiness.MaxInFlightAge)
 	// The relay confirms only the earlier write, and then a new one follows.
 	relay.copyBlocks(tablet, store.Range{First: 1, End: 2})
 	tablet.SetFaults([]block.Hash{tablet.readLink(3).Hash}, false)

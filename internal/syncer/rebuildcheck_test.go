@@ -38,7 +38,7 @@ func (n *testNode) damageIndex() *atomic.Bool {
 func TestRebuildWaitsForAPeerWithThePrunedBlocks(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
-	tablet, lacking, holder := network.addNode("tablet", false), network.addNode("lacking", true), network.addNode("holder", true)
+	tablet, lacking, holder := network.addNode("tablet", false), network.addNode("lacking", false), network.addNode("holder", false)
 	tablet.write("pruned", 500)
 	holder.copyLog(tablet)
 	tablet.pruneLog()
@@ -81,7 +81,7 @@ func TestRebuildWaitsForRoomToCatchUp(t *testing.T) {
 func TestRebuildAcceptsPeersThatEachHaveOneHeadOfAHole(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
-	tablet, first, second := network.addNode("tablet", false), network.addNode("first", true), network.addNode("second", true)
+	tablet, first, second := network.addNode("tablet", false), network.addNode("first", false), network.addNode("second", false)
 	first.write("first", 200)
 	second.write("second", 200)
 	tablet.copyLog(first)
@@ -133,4 +133,18 @@ func TestNodeWithADamagedIndexDoesNotPrune(t *testing.T) {
 	if network.maintainFor(time.Second); relay.store.View().Horizon.End > 0 || !relay.CanRebuild() {
 		t.Fatalf("horizon = %d and CanRebuild = %v, expected 0 and true", relay.store.View().Horizon.End, relay.CanRebuild())
 	}
+}
+
+// The carriers of the retired index then supply what the relay lacks.
+func TestReadyRelayPermitsARebuildWithoutThePrunedBlocks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, relay := network.addNode("tablet", false), network.addNode("relay", true)
+	tablet.write("pruned", 10)
+	tablet.pruneLog()
+	if tablet.damageIndex(); tablet.CanRebuild() {
+		t.Fatal("CanRebuild = true without a peer")
+	}
+	network.connect(tablet, relay)
+	network.runUntil(time.Second, "the relay permits the rebuild", func() bool { return tablet.CanRebuild() })
 }

@@ -85,14 +85,14 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 	if r.isRestoringWrites.Store(needsCarry); !needsCarry && retired.IsEmpty() {
 		return false, nil
 	}
-	if more, err = retired.MergeNext(ctx); more {
+	if more, err = retired.MergeNext(ctx, now); more {
 		return true, nil
 	}
 	if r.store.NeedsRetiredSpace() {
 		r.askAboutRetiredHeads(now, retired.ReleaseConfirmed())
 	}
 	r.mutex.Lock()
-	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites && !r.isDownloading()
+	hasCaughtUp := r.hasCaughtUp()
 	r.mutex.Unlock()
 	if view := r.store.View(); err == nil && hasCaughtUp && view.End > 0 && !view.IsSweeping {
 		err = r.store.CarryRetired(ctx, now)
@@ -101,6 +101,14 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 		sendSignal(r.tickRequests)
 	}
 	return false, err
+}
+
+// hasCaughtUp reports whether no further ancestor of a retired block is expected. It needs Replica.mutex.
+func (r *Replica) hasCaughtUp() bool {
+	phase, view := r.readiness.machine.GetPhase(), r.store.View()
+	// A node that was forced to be ready has waited for no peer.
+	return !r.isDownloading() && (phase == readiness.PhaseRestoringWrites ||
+		phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.offer.hasAnnouncement && s.hasMergedLatest(view) }))
 }
 
 // askAboutRetiredHeads asks each ready peer whether it has merged heads. It takes the mutex itself.

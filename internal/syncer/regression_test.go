@@ -164,13 +164,24 @@ func (n *testNode) damageLog(position uint64) {
 	if !bytes.Contains(content, source.Payload) {
 		t.Fatalf("%s does not contain the pack at log position %d", name, position)
 	}
-	file, err := n.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
-	for _, offset := range []int{bytes.Index(content, source.Payload), bytes.LastIndex(content, source.Payload)} {
-		_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
-		requireNoError(t, err)
+	paths := []string{name}
+	names, _ = n.fs.List("data/journal") // A node without a write has none.
+	for _, name := range names {
+		paths = append(paths, "data/journal/"+name)
 	}
-	requireNoError(t, file.Close())
+	for _, path := range paths {
+		content, err := fileutil.ReadFile(n.fs, path)
+		if requireNoError(t, err); !bytes.Contains(content, source.Payload) {
+			continue
+		}
+		file, err := n.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		for _, offset := range []int{bytes.Index(content, source.Payload), bytes.LastIndex(content, source.Payload)} {
+			_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
+			requireNoError(t, err)
+		}
+		requireNoError(t, file.Close())
+	}
 }
 
 func TestRepairResumesWithEachConnection(t *testing.T) {
@@ -255,7 +266,7 @@ func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
 	}
 }
 
-func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
+func TestBlocksAboveADamagedOneAreFetchedOnce(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -263,7 +274,6 @@ func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 	tablet.write("intact", 500)
 	relay.copyLog(tablet)
 	tablet.damageLog(1)
-	// The first rebuild stages the intact blocks. After the second, they remain only as orphans.
 	for range 2 {
 		tablet.close()
 		tablet.retireStore()
@@ -275,7 +285,7 @@ func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 		tablet.Maintain(t.Context(), network.now)
 		return tablet.hasKey("intact/499")
 	})
-	requireNoDuplicates(t, tablet, 100)
+	requireNoDuplicates(t, tablet, 600)
 }
 
 // A standby may join the tree just before each cut, so that its claimed catch-up never delivers a byte.

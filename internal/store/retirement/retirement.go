@@ -142,13 +142,24 @@ func (s *Set) mergeAll(ctx context.Context) (err error) {
 	return err
 }
 
-// MergeNext is one step of MergeAll, and reports whether there may be more.
-func (s *Set) MergeNext(ctx context.Context) (more bool, err error) {
+// MergeNext is one step of MergeAll, and reports whether there may be more. It reads the files with read errors again if that is due at now.
+func (s *Set) MergeNext(ctx context.Context, now time.Time) (more bool, err error) {
 	err = s.runStep(func() (err error) {
-		more, err = s.mergeNext(ctx)
+		if err = s.scheduleRereads(now); err == nil {
+			more, err = s.mergeNext(ctx)
+		}
 		return err
 	})
 	return more && err == nil, err
+}
+
+func (s *Set) scheduleRereads(now time.Time) (err error) {
+	if slices.ContainsFunc(s.stores, (*retiredStore).hasReadErrors) && s.rereads.IsDue(now) {
+		for _, retired := range s.stores {
+			err = errors.Join(err, retired.scheduleReread())
+		}
+	}
+	return err
 }
 
 func (s *Set) mergeNext(ctx context.Context) (more bool, err error) {
@@ -181,17 +192,12 @@ func (s *Set) Acknowledge() {
 }
 
 // Carry follows a catch-up. It writes carriers for the readable content of the journal and of the retired stores that cannot merge.
-// It reads the files with read errors again if that is due at now.
 func (s *Set) Carry(ctx context.Context, now time.Time) error {
 	return s.runStep(func() error {
-		if slices.ContainsFunc(s.stores, func(retired *retiredStore) bool { return retired.isCarried }) && s.rereads.IsDue(now) {
-			for _, retired := range s.stores {
-				if err := retired.listFiles(); err != nil {
-					return err
-				}
-			}
+		if err := s.scheduleRereads(now); err != nil {
+			return err
 		}
-		// A file has one entry in mergeNext's schedule, so its other chains of blocks may have become mergeable.
+		// mergeNext follows only the first unmerged block of each file, and a concurrent one may have become mergeable.
 		for end := ^uint64(0); end != s.successor.LatestEnd(); {
 			end = s.successor.LatestEnd()
 			for _, retired := range s.stores {

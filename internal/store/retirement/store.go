@@ -97,7 +97,28 @@ func (r *retiredStore) listDirectory(directory layout.Directory) ([]string, erro
 func (r *retiredStore) isRemoved() bool { return len(r.entries) == 0 && !r.hasUnlistedFiles }
 
 func (r *retiredStore) needsCarry() bool {
-	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+}
+
+func (r *retiredStore) hasReadErrors() bool {
+	return r.hasUnlistedFiles || r.isIndexUnreadable && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })
+}
+
+// scheduleReread makes the next steps read again what has had a read error.
+func (r *retiredStore) scheduleReread() error {
+	if r.hasUnlistedFiles {
+		return r.listFiles()
+	}
+	if !r.hasReadErrors() || r.isWhole {
+		return nil
+	}
+	for _, file := range r.files {
+		if file.isUnreadable {
+			file.isScanned, file.isSafe = false, false
+		}
+	}
+	r.isCarried, r.isStagedRestored, r.isIndexUnreadable = false, false, false
+	return nil
 }
 
 // mergeNextFile merges the first file that is due, and reports whether there is one.
