@@ -42,16 +42,15 @@ func (r *retiredStore) visitOwnStaged(ctx context.Context, visit func(*pack.Pack
 	return err
 }
 
-// restoreStaged durably stages this device's staged blocks in the successor, once.
+// restoreStaged durably passes this device's staged blocks to the successor. Only a provisional one stages them, since a later one may have carried them.
 func (r *retiredStore) restoreStaged(ctx context.Context) error {
 	if r.isStagedRestored {
 		return nil
 	}
 	r.stagedTips = nil
-	entry := r.set.record.getEntry(r.generation)
 	err := r.set.successor.RunDurably(func() error {
 		return r.visitOwnStaged(ctx, func(own *pack.Pack) error {
-			statuses, err := r.set.successor.Merge(own, !entry.wasCarried)
+			statuses, err := r.set.successor.Merge(own, r.set.isProvisional)
 			r.stagedTips.addUnsafe(own, statuses)
 			return err
 		})
