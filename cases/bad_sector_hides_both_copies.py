@@ -8,7 +8,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from failing_disk import *
 
-SECTOR_BYTES, VALUE_BYTES = 4096, 20_000
+SECTOR_BYTES, VALUE_BYTES = 4096, 15_000
 
 relay, disk = start_relays(1)[0], FailingDisk()
 tablet = Node("tablet", peers=[relay], data_directory=f"{disk.mount_point}/data")

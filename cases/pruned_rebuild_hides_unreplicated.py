@@ -33,7 +33,7 @@ for name in os.listdir(f"{tablet.data_directory}/index"):
     if name.endswith(".sst"):
         flip_bit(f"{tablet.data_directory}/index/{name}")
 tablet.start()
-require("rebuilding the index" in read_log(tablet), "set-up: the start has not read the damage")
+require("an empty one replaces it" in read_log(tablet), "set-up: the start has not read the damage")
 is_counted = poll_until(lambda: tablet.get_status()["unreplicated_blocks"] > 0, 20) is not None
 log_message(describe_node(tablet), tablet.get_status()["health"])
 require(relay.get("order/1")[0] == 404, "set-up: the relay has the write")

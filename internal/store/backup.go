@@ -24,6 +24,9 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if s.isInReleasedHole(s.View().GetPrunedEnd()) {
 		return fmt.Errorf("%w: the removal of a pruned log file is not committed yet", ErrDiskFull)
 	}
+	if err := s.repairUnreplicated(ctx); err != nil {
+		return fmt.Errorf("check the log: %w", err)
+	}
 	for position, end := uint64(0), s.View().End; position < end; {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

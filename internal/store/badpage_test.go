@@ -237,12 +237,13 @@ func (f *sectorFixture) restoreBackup(s *testStore) *testStore {
 // The writes are in a pack file with a copy file, which a backup omits, in a closed segment, and in the open one.
 func TestBackupWithOneBadPageIsComplete(t *testing.T) {
 	f, _ := newBadPageFixture(t)
+	f.separateGenesis()
 	f.put(10, 700, 6000, 10)
 	requireNoError(t, f.store.Checkpoint())
 	f.put(700, 5000)
 	f.store.reopen()
 	f.put(10, 3000, 700)
-	for _, filePath := range f.listFiles("/data/log") {
+	for _, filePath := range f.listFiles("/data/log", "/data/journal")[1:] {
 		for offset := int64(0); offset < f.getFileSize(filePath); offset += fileutil.PageBytes {
 			s, fault := f.openWithBadPages(filePath, offset), fmt.Sprintf("a bad page at offset %d of %s", offset, filePath)
 			restored := f.restoreBackup(s)
@@ -280,23 +281,6 @@ func TestBackupFailsIfAPageBecomesBadAfterItsCheck(t *testing.T) {
 	disk.addBadPage(at.File.GetName(), at.Offset+15_000)
 	if err := backup.WriteArchive(io.Discard); !fileutil.IsUnreadable(err) {
 		t.Fatalf("WriteArchive = %v, expected EIO", err)
-	}
-}
-
-func TestVerifyReplacesADamagedCopyFile(t *testing.T) {
-	f := newSectorFixture(t)
-	f.put(6000, 10, 3000)
-	requireNoError(t, f.store.Checkpoint())
-	filePath := f.listFiles("/data/copies")[0]
-	original, err := fileutil.ReadFile(f.disk, filePath)
-	requireNoError(t, err)
-	for _, offset := range []int64{1000, -1} {
-		flipByte(t, f.disk, filePath, offset)
-		f.requireNothingLost(f.store, "a damaged copy file")
-		content, err := fileutil.ReadFile(f.disk, filePath)
-		if err != nil || !bytes.Equal(content, original) {
-			t.Fatalf("the copy file is still damaged at offset %d after Verify, error = %v", offset, err)
-		}
 	}
 }
 

@@ -65,7 +65,8 @@ func (s *Store) checkpointFrozen() error {
 	locations, firstObsolete := table.ListLocations(), endSegment
 	if mergelog.ShouldRepack(locations, table.GetLogBytes()) && s.hasRoomToRepack(locations) {
 		// Segments with a damaged record are kept as they are, and the record is repaired later.
-		repacked, err := s.log.Repack(firstSegment, locations)
+		// The journal can repair a pack of unreplicated writes without a peer, if it has no other block.
+		repacked, err := s.log.Repack(firstSegment, locations, s.View().Replication.Unreplicated)
 		if err == nil {
 			locations, firstObsolete = repacked, firstSegment
 		} else if !errors.Is(err, ErrDamaged) {

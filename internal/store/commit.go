@@ -148,7 +148,7 @@ func (s *Store) makeView(generation uint64) *View {
 		IsRestaging:     s.frontier.Staging.IsRestaging(),
 		earlierWrites:   s.frontier.Earlier.Ranges,
 		localSpans:      s.frontier.Local.Spans,
-		headsDigest:     new(headsDigest),
+		digestCache:     new(digestCache),
 		History:         s.frontier.History,
 		Fills:           s.frontier.Fills,
 		HasDotless:      s.frontier.HasDotless,

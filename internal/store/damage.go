@@ -93,6 +93,9 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	if err := s.GetMigrationError(); err != nil {
 		return Verification{}, err
 	}
+	if err := s.repairUnreplicated(ctx); err != nil {
+		return Verification{}, err
+	}
 	view := s.View()
 	result, err := recovery.Verify(ctx, recovery.VerifySource{
 		Log: s.log, State: s.state, Index: s.index, End: view.End, Heads: view.Heads, History: view.History,

@@ -38,7 +38,7 @@ type classification struct {
 	allMerged bool
 	// counts has the context's count of each of writers.
 	writers block.WriterIndex
-	counts []uint64
+	counts  []uint64
 }
 
 func (c *classification) findCount(s *Store, writer block.Writer) (uint64, error) {

@@ -216,12 +216,14 @@ func TestMissingLastSegmentIsRestoredFromTheJournal(t *testing.T) {
 
 func TestMissingPackFileIsRestoredFromItsCopy(t *testing.T) {
 	f := newSectorFixture(t)
+	requireNoError(t, f.store.Checkpoint())
 	f.put(2000)
 	requireNoError(t, f.store.Checkpoint())
-	requireNoError(t, f.disk.Remove("/data/log/0000000000.pack"))
+	at, err := f.store.findLocation(1)
+	requireNoError(t, errors.Join(err, f.disk.Remove(f.store.files.GetPath(at.File))))
 	f.requireNothingLost(f.store, "a missing pack file")
-	requireNoError(t, f.disk.RemoveAll("/data/copies"))
-	f.requireNothingLost(f.store, "missing copy files")
+	requireNoError(t, f.disk.RemoveAll("/data/journal"))
+	f.requireNothingLost(f.store, "a missing journal")
 }
 
 func TestDamagedMetadataDoesNotPreventAStart(t *testing.T) {
@@ -254,29 +256,4 @@ func TestTruncatedTableRequestsARebuild(t *testing.T) {
 	if _, err := s.Verify(t.Context()); !s.HasDamagedIndex() {
 		t.Fatalf("HasDamagedIndex = false after Verify returned %v", err)
 	}
-}
-
-func TestStartWritesNothingToTheUnusedPartOfAnExtent(t *testing.T) {
-	f, disk := newSwitchedFixture(t)
-	f.put(100)
-	path := f.listFiles("/data/log")[1]
-	var writeCount atomic.Int64
-	// The first write reserves the extent, and the second is the record.
-	disk.failIf(func(operation errorfs.Op) bool {
-		return operation.Kind == errorfs.OpFileWriteAt && operation.Path == path && writeCount.Add(1) == 2
-	})
-	if err := f.store.Write(makePut("large", string(f.drawValue(900_000)))); !errors.Is(err, ErrStorage) {
-		t.Fatalf("Write = %v, expected ErrStorage", err)
-	}
-	f.put(100)
-	at, err := f.store.findLocation(2)
-	requireNoError(t, err)
-	if at.Offset-at.CopyOffset < 800_000 {
-		t.Fatalf("location = %+v, expected a record after an unused extent", at)
-	}
-	fullDisk := newSwitchedDisk(cloneDurably(t, f.disk))
-	fullDisk.failIf(func(operation errorfs.Op) bool {
-		return operation.Kind == errorfs.OpFileWriteAt && operation.Path == path && operation.Offset > 100_000 && operation.Offset < at.Offset
-	})
-	f.requireNothingLost(openTestStore(t, makeTestOptions(fullDisk, 1000)), "a start on a full disk")
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -56,6 +58,25 @@ func (s *Store) StartRepair(positions Range) (*Repair, error) {
 		repair.Needed = append(repair.Needed, hash.ID())
 	}
 	return repair, s.addJournalBlocks(repair)
+}
+
+// repairUnreplicated reads the packs of the unreplicated writes, and repairs the damaged ones that the journal has completely.
+func (s *Store) repairUnreplicated(ctx context.Context) error {
+	for _, positions := range s.View().Replication.Unreplicated {
+		for position := positions.First; position < positions.End && ctx.Err() == nil; {
+			_, at, err := s.log.ReadUncached(position, mergelog.DecodePayload)
+			if _, isDamage := errors.AsType[*DamageError](err); isDamage {
+				// After a failure, the caller's own read reports the damage.
+				if repair, err := s.StartRepair(at.Positions); err == nil && repair != nil && len(repair.Needed) == 0 {
+					_ = s.FinishRepair(repair)
+				}
+			} else if err != nil {
+				break
+			}
+			position = at.Positions.End
+		}
+	}
+	return context.Cause(ctx)
 }
 
 func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -34,4 +33,3 @@ func TestFlippedBitInTheFormatFileDoesNotPreventAStart(t *testing.T) {
 		s.close()
 	}
 }
-

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 )
 

@@ -1,11 +1,11 @@
 package store
 
 import (
-	"slices"
-	"maps"
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 

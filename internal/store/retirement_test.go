@@ -1,9 +1,9 @@
 package store
 
 import (
-	"maps"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -149,8 +149,10 @@ func listAllFiles(t *testing.T, directory layout.Directory) (paths []string) {
 func TestDamageToEachFileLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	damages := map[string]func(disk *vfs.MemFS, path string, content []byte) error{
-		"removed":   func(disk *vfs.MemFS, path string, _ []byte) error { return disk.Remove(path) },
-		"truncated": func(disk *vfs.MemFS, path string, content []byte) error { return fileutil.WriteFile(disk, path, content[:len(content)/2]) },
+		"removed": func(disk *vfs.MemFS, path string, _ []byte) error { return disk.Remove(path) },
+		"truncated": func(disk *vfs.MemFS, path string, content []byte) error {
+			return fileutil.WriteFile(disk, path, content[:len(content)/2])
+		},
 		"zeroed": func(disk *vfs.MemFS, path string, content []byte) error {
 			return fileutil.WriteFile(disk, path, make([]byte, len(content)))
 		},

@@ -21,6 +21,8 @@ type sectorFixture struct {
 	store   *testStore
 	history *history
 	random  *rand.ChaCha8
+	// genesisPath is a file that visitFaults spares.
+	genesisPath string
 }
 
 func newSectorFixture(t *testing.T) *sectorFixture {
@@ -29,6 +31,12 @@ func newSectorFixture(t *testing.T) *sectorFixture {
 	f.store = openTestStore(t, makeTestOptions(f.disk, 1000))
 	f.store.deliver(f.history.blocks, 1)
 	return f
+}
+
+// separateGenesis moves the genesis block to a file of its own. Only a peer could repair that one.
+func (f *sectorFixture) separateGenesis() {
+	requireNoError(f.t, f.store.Checkpoint())
+	f.genesisPath = f.listFiles("/data/log")[0]
 }
 
 func (f *sectorFixture) drawValue(size int) []byte {
@@ -71,14 +79,14 @@ func (f *sectorFixture) openChanged(path string, content []byte) *testStore {
 	return openTestStore(f.t, makeTestOptions(image, 1000))
 }
 
-// visitFaults calls check for a store with each zeroed sector, and with a sample of flipped bits, in the log and the copies.
+// visitFaults calls check for a store with each zeroed sector, and with a sample of flipped bits, in the log and the journal.
 func (f *sectorFixture) visitFaults(check func(s *testStore, fault string)) {
-	for _, path := range f.listFiles("/data/log", "/data/copies") {
+	for _, path := range f.listFiles("/data/log", "/data/journal") {
 		original, err := fileutil.ReadFile(f.disk, path)
 		requireNoError(f.t, err)
 		apply := func(name string, offset int, change func(content []byte)) {
 			content := bytes.Clone(original)
-			if change(content); !bytes.Equal(content, original) {
+			if change(content); !bytes.Equal(content, original) && path != f.genesisPath {
 				s := f.openChanged(path, content)
 				check(s, fmt.Sprintf("%s at offset %d of %s", name, offset, path))
 				s.close()
@@ -109,7 +117,7 @@ func TestOneSectorOfASegmentLosesNoCopiedRecord(t *testing.T) {
 	f := newSectorFixture(t)
 	f.put(10, 700, 2000)
 	f.store.reopen()
-	f.put(20<<10, 10, 10)
+	f.put(15<<10, 10, 10)
 	f.receive(1500)
 	f.put(3000)
 	f.receive(600)
@@ -117,25 +125,41 @@ func TestOneSectorOfASegmentLosesNoCopiedRecord(t *testing.T) {
 	f.visitFaults(f.requireNothingLost)
 }
 
+// A large local record has its copies in the journal, so its damage may retire the store.
+func TestOneSectorLosesNoLargeWrite(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(20<<10, 10, 20<<10)
+	f.visitFaults(func(s *testStore, _ string) {
+		s.requireJournal(3, Loss{})
+		s.requireState(f.history.mergeBlocks(makeSet(f.history.blocks)))
+	})
+}
+
+// The repack keeps the received blocks out of the packs of those writes.
+func TestDamagedUnreplicatedWriteBetweenReceivedBlocksNeedsNoPeer(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(2000)
+	f.receive(100)
+	f.put(2000)
+	requireNoError(t, f.store.Checkpoint())
+	f.store.damagePack(1, true)
+	f.store.damagePack(3, false)
+	f.requireNothingLost(f.store, "two damaged packs")
+}
+
 func TestOneSectorLosesNoUnreplicatedWriteAfterItsCheckpoint(t *testing.T) {
 	f := newSectorFixture(t)
+	f.separateGenesis()
 	f.put(10, 700, 6000)
 	requireNoError(t, f.store.Checkpoint())
 	f.put(10, 2000)
 	requireNoError(t, f.store.Checkpoint())
 	f.visitFaults(f.requireNothingLost)
-
-	for _, expected := range []struct{ peerEnd, fileCount int }{{3, 2}, {4, 1}, {6, 0}} {
-		f.store.confirmBelow(uint64(expected.peerEnd), false)
-		f.store.settle()
-		if paths := f.listFiles("/data/copies"); len(paths) != expected.fileCount {
-			t.Fatalf("a peer has %d blocks and the copy files are %v, expected %d files", expected.peerEnd, paths, expected.fileCount)
-		}
-	}
 }
 
 func TestDamagedRecordIsRewrittenFromItsCopy(t *testing.T) {
 	f := newSectorFixture(t)
+	f.separateGenesis()
 	f.put(2000)
 	for _, stage := range []string{"segment", "pack file"} {
 		at, err := f.store.findLocation(1)
@@ -145,12 +169,11 @@ func TestDamagedRecordIsRewrittenFromItsCopy(t *testing.T) {
 		if stage == "segment" {
 			flipByte(t, f.disk, f.store.files.GetPath(at.File), at.CopyOffset+1000)
 		} else {
-			requireNoError(t, f.disk.RemoveAll("/data/copies"))
+			requireNoError(t, f.disk.RemoveAll("/data/journal"))
 		}
 		f.requireNothingLost(f.store, stage+" without its copy")
 		requireNoError(t, f.store.Checkpoint())
 	}
-	// A store of format 1, or a restored one, has no copy files either.
 	f.store.reopen()
 	f.store.settle()
 	f.visitFaults(f.requireNothingLost)
@@ -158,6 +181,7 @@ func TestDamagedRecordIsRewrittenFromItsCopy(t *testing.T) {
 
 func TestRebuildTakesADamagedWriteFromItsCopy(t *testing.T) {
 	f := newSectorFixture(t)
+	f.separateGenesis()
 	f.put(2000, 10)
 	requireNoError(t, f.store.Checkpoint())
 	f.put(2000, 10)

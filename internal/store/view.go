@@ -52,13 +52,13 @@ type View struct {
 	localSpans []frontier.LocalSpan
 	// earlierWrites are the unreplicated ones of an earlier store format, until the migration has moved them to the journal.
 	earlierWrites []Range
-	// headsDigest is shared with the views that differ only in Replication.
-	*headsDigest
+	// digestCache may be nil. It is shared with the views that differ only in Replication.
+	digestCache *digestCache
 }
 
-type headsDigest struct {
-	digestOnce sync.Once
-	digest     block.ID
+type digestCache struct {
+	once   sync.Once
+	digest block.ID
 }
 
 // Superseded is closed when a newer view is published.
@@ -66,14 +66,18 @@ func (v *View) Superseded() <-chan struct{} { return v.superseded }
 
 // Digest covers the heads.
 func (v *View) Digest() block.ID {
-	v.digestOnce.Do(func() {
+	cache := v.digestCache
+	if cache == nil {
+		cache = new(digestCache)
+	}
+	cache.once.Do(func() {
 		hasher := sha256.New()
 		for _, hash := range slices.SortedFunc(slices.Values(ListHashes(v.Heads)), block.CompareHashes) {
 			hasher.Write(hash[:])
 		}
-		v.digest = block.ID(hasher.Sum(nil))
+		cache.digest = block.ID(hasher.Sum(nil))
 	})
-	return v.digest
+	return cache.digest
 }
 
 // Tips describes the stored blocks exactly: they are the ancestors of Heads and

@@ -53,7 +53,7 @@ func (r *Replica) makeLockedHandler(handle func(now time.Time, answer *wire.Answ
 func (t *queryTable) takeHandler(answer *wire.Answer) (answerHandler, error) {
 	index := slices.IndexFunc(t.open, func(query openQuery) bool { return query.RequestID == answer.RequestID })
 	if index < 0 {
-		return nil, fmt.Errorf("peer answered query %d, which is not open", answer.RequestID)
+		return nil, fmt.Errorf("peer answered query %d, which was not sent or is answered", answer.RequestID)
 	}
 	query, expectedCount := t.open[index], len(t.open[index].Refs)
 	if answer.IsRefused {

@@ -27,12 +27,23 @@ func ShouldRepack(locations []Location, segmentBytes int) bool {
 }
 
 // Repack rewrites the packs at locations, which start in firstSegment, as full packs in one file. Log positions do not change.
-func (r *Reader) Repack(firstSegment uint64, locations []Location) ([]Location, error) {
+// It joins no packs across the start or the end of one of separate.
+func (r *Reader) Repack(firstSegment uint64, locations []Location, separate []Range) ([]Location, error) {
 	if len(locations) == 0 {
 		return nil, nil
 	}
 	return r.files.WritePackFile(FileID{firstSegment, PackFile}, func(joiner *Joiner) error {
+		wasSeparate := false
 		for _, at := range locations {
+			for len(separate) > 0 && separate[0].End <= at.Positions.First {
+				separate = separate[1:]
+			}
+			if isSeparate := len(separate) > 0 && separate[0].First < at.Positions.End; isSeparate != wasSeparate {
+				if err := joiner.flush(); err != nil {
+					return err
+				}
+				wasSeparate = isSeparate
+			}
 			runtime.Gosched() // Go preempts only after 10 ms, and readers may be waiting.
 			source, err := r.readCached(at, DecodePayload)
 			if err != nil {
