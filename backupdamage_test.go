@@ -42,8 +42,8 @@ func TestBackupRestoresARecordFromItsSecondCopy(t *testing.T) {
 			requireNoError(t, errors.Join(err, file.Close()))
 		}
 	}
-	if count := bytes.Count(takeBackup(t, relay), value); count != 2 {
-		t.Fatalf("the archive has %d intact copies of the value, expected 2", count)
+	if count := bytes.Count(takeBackup(t, relay), value); count != 4 {
+		t.Fatalf("the archive has %d intact copies of the value, expected 2 in the log and 2 in the journal", count)
 	}
 }
 

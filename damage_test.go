@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -21,14 +22,16 @@ func makeRandomBytes(seed byte, size int) []byte {
 	return value
 }
 
-// damageLog zeroes size bytes that end where marker starts in a node's log, in the record and in its second copy.
+// damageLog zeroes size bytes that end where marker starts in a node's log and journal, in both copies of each.
 func (f *testFleet) damageLog(name string, marker []byte, size int) {
 	f.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(f.options[name].DataDirectory, "log", "*"))
-	requireNoError(f.t, err)
-	for _, path := range paths {
+	segments, globError := filepath.Glob(filepath.Join(f.options[name].DataDirectory, "journal", "*"))
+	requireNoError(f.t, errors.Join(err, globError))
+	isDamaged := false
+	for _, path := range append(paths, segments...) {
 		content, _ := os.ReadFile(path)
-		if !bytes.Contains(content, marker) {
+		if !bytes.Contains(content, marker) || isDamaged && !slices.Contains(segments, path) {
 			continue
 		}
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -38,9 +41,11 @@ func (f *testFleet) damageLog(name string, marker []byte, size int) {
 			requireNoError(f.t, err)
 		}
 		requireNoError(f.t, file.Close())
-		return
+		isDamaged = true
 	}
-	f.t.Fatalf("the log of %s does not contain the marker", name)
+	if !isDamaged {
+		f.t.Fatalf("the log of %s does not contain the marker", name)
+	}
 }
 
 func TestDamagedBlocksAreRepairedFromAPeer(t *testing.T) {

@@ -61,15 +61,10 @@ func TestRebuildKeepsWritesUnreplicated(t *testing.T) {
 	importChain(t, relay, "remote/", 100)
 	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
 	offline := fleet.open("tablet", identity.RoleTablet)
-	// Each write is stored twice, so these fill a memtable, whose checkpoint repacks them.
 	for i := range 40 {
 		putValue(t, offline, "own", string(makeRandomBytes(byte(i), dagkv.MaxValueBytes)))
 	}
 	directory := fleet.options["tablet"].DataDirectory
-	waitUntil(t, "the repacked writes have copies", func() bool {
-		copies, _ := filepath.Glob(filepath.Join(directory, "copies", "copy-*"))
-		return len(copies) > 0
-	})
 	requireNoError(t, errors.Join(offline.Close(), os.RemoveAll(filepath.Join(directory, "index"))))
 	if count := fleet.open("tablet", identity.RoleTablet).Status().UnreplicatedBlocks; count != 40 {
 		t.Fatalf("unreplicated_blocks = %d after a rebuild, expected 40", count)

@@ -65,6 +65,16 @@ func (d *badPageFS) OpenReadWrite(filePath string, category vfs.DiskWriteCategor
 	return d.wrapFile(filePath, file, err)
 }
 
+// Rename replaces the file at newPath, and so its bad pages.
+func (d *badPageFS) Rename(oldPath, newPath string) error {
+	for page := range d.pages.Range {
+		if name := page.(filePage).name; name == path.Base(newPath) && name != path.Base(oldPath) {
+			d.pages.Delete(page)
+		}
+	}
+	return d.FS.Rename(oldPath, newPath)
+}
+
 // countIntactBytes returns how many of the size bytes at offset precede the first bad page.
 func (f *badPageFile) countIntactBytes(offset int64, size int) int {
 	for index := offset / fileutil.PageBytes; index*fileutil.PageBytes < offset+int64(size); index++ {

@@ -113,7 +113,6 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.dropConfirmedSpans()
 		s.own.unsynced = append(s.own.unsynced, record.Merged.Pack)
 	}
-	previousHeads := s.frontier.Heads
 	s.state.Apply(record, at, s.frontier.Apply(record))
 	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
@@ -121,7 +120,6 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.latest.MergedBytes += uint64(at.RawSize)
 		if record.IsLocal {
 			s.latest.LocalBytes += uint64(at.RawSize)
-			s.latest.linked.addCommit(previousHeads, s.frontier.Heads)
 		}
 	}
 	s.mutex.Unlock()
@@ -138,7 +136,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 func (s *Store) makeView(generation uint64) *View {
 	view := &View{
 		End:             s.frontier.End,
-		BlockCount:      s.frontier.End + uint64(s.frontier.CountOffset),
+		BlockCount:      max(s.frontier.End+uint64(s.frontier.CountOffset), min(s.frontier.End, 1)),
 		IrregularCount:  s.irregularCount,
 		Heads:           s.frontier.Heads,
 		Genesis:         s.frontier.Genesis,
@@ -161,7 +159,7 @@ func (s *Store) makeView(generation uint64) *View {
 	}
 	if s.latest != nil {
 		view.sequence = s.latest.sequence + 1
-		view.MergedBytes, view.LocalBytes, view.linked = s.latest.MergedBytes, s.latest.LocalBytes, s.latest.linked
+		view.MergedBytes, view.LocalBytes = s.latest.MergedBytes, s.latest.LocalBytes
 	}
 	return view
 }

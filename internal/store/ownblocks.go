@@ -60,7 +60,15 @@ func (s *Store) completeJournal() {
 	if last := s.frontier.Local.Last; !last.Dot.IsLegacy() {
 		s.journal.Extend(last)
 	}
-	err := s.MergeJournal()
+	// The log is synced first, so it has lost a part that was visible, which may have had the blocks of other devices too.
+	hasLostEnd, err := s.HasUnmergedWrites()
+	if hasLostEnd && !s.IsRebuilt() && s.retired.IsEmpty() {
+		s.rebuild.isUnacknowledged.Store(true)
+		err = s.PutSettings(Setting{Name: salvagedSetting, Value: []byte{1}})
+	}
+	if err == nil {
+		err = s.MergeJournal()
+	}
 	// Maintenance copies the blocks of a lost confirmation, which may be the whole log.
 	if progress := s.journal.GetProgress(); progress.PeerNumber >= progress.RemovedNumber {
 		err = errors.Join(err, s.refillJournal(SpaceExhausted))

@@ -37,18 +37,14 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 	greeting := makeGreeting("restored", 1, false, tablet.readLink(0).Ref())
 	greeting[1].(*wire.Announce).State = StateRecovering
 	stale.receive(greeting[:2]...)
-	stale.receive(&wire.Heads{
-		RequestID: tablet.readiness.machine.GetRequestID(), Name: "restored", IsRelay: true, RunID: stale.hello.RunID,
-		State: StateRecovering, HeadCount: 1, Refs: greeting[1].(*wire.Announce).Heads,
-	})
-	if target := tablet.readiness.targets.complete["restored"]; target == nil {
-		t.Fatal("the tablet has refused the heads of the recovering peer")
-	}
+	stale.answerQuestion(StateRecovering, tablet.readLink(0).Ref())
 	network.runFor(time.Minute)
 	if state := tablet.State(); state != StateRecovering {
 		t.Fatalf("state = %v with %d of 3001 blocks, expected recovering", state, tablet.store.View().End)
 	}
 
+	stale.close(errors.New("cut"))
+	network.revoked = []string{"restored"}
 	network.connect(tablet, current)
 	network.runUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 	if !tablet.hasKey("history/2999") {

@@ -13,17 +13,31 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/retirement"
 )
 
 const (
 	dataDirectory     = "/data"
-	logDirectory      = dataDirectory + "/log"
-	indexDirectory    = dataDirectory + "/index"
-	valueDirectory    = dataDirectory + "/values"
 	transferDirectory = dataDirectory + "/transfers"
 	segmentDirectory  = dataDirectory + "/edits"
 	sectorBytes       = 512
 )
+
+// findStoreDirectory returns the subdirectory name of the current store on disk.
+func findStoreDirectory(disk vfs.FS, name string) string {
+	return retirement.FindCurrentDirectory(layout.Directory{FS: disk, Path: dataDirectory}).Join(name)
+}
+
+// isInStoreDirectory reports whether path is in the subdirectory name of the current or of a retired store.
+func isInStoreDirectory(path, name string) bool {
+	path = strings.TrimPrefix(path, dataDirectory+"/")
+	if strings.HasPrefix(path, layout.StoreDirectoryPrefix) {
+		_, path, _ = strings.Cut(path, "/")
+	}
+	return strings.HasPrefix(path, name)
+}
 
 type crashKind uint8
 
@@ -51,14 +65,14 @@ type diskFaults struct {
 // interceptOperation ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
 func (d *diskFaults) interceptOperation(operation errorfs.Op) error {
 	isRead := operation.Kind.ReadOrWrite() == errorfs.OpIsRead
-	if strings.HasPrefix(operation.Path, indexDirectory) && (isRead || operation.Kind == errorfs.OpRemove) {
+	if isInStoreDirectory(operation.Path, layout.IndexDirectoryName) && (isRead || operation.Kind == errorfs.OpRemove) {
 		return nil
 	}
 	p, n := d.process, d.process.node
 	if p.replica != nil && !p.hasCrashed && p.replica.IsLocked() {
 		n.world.failf("I14: %s uses the file %s under the replica's mutex", n.name, operation.Path)
 	}
-	isLog := strings.HasPrefix(operation.Path, logDirectory)
+	isLog := isInStoreDirectory(operation.Path, layout.LogDirectoryName)
 	switch {
 	case p.hasCrashed:
 		return nil

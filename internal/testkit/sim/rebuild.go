@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 var errRebuilding = errors.New("the node rebuilds its index")
@@ -26,7 +27,7 @@ func (s *scenario) corruptTable() {
 	if err == nil {
 		err = opened.Close()
 	}
-	sizes := listFileSizes(liveDisk, indexDirectory)
+	sizes := listFileSizes(liveDisk, findStoreDirectory(liveDisk, layout.IndexDirectoryName))
 	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return !strings.HasSuffix(name, ".sst") })
 	if err == nil && len(sizes) > 0 {
 		name := drawElement(s.world, slices.Sorted(maps.Keys(sizes))...)
@@ -34,7 +35,7 @@ func (s *scenario) corruptTable() {
 	}
 }
 
-// scheduleRebuild runs after each action. The node serves from the damaged index for a while, as it does during a back-off.
+// scheduleRebuild runs after each action. The node serves from the damaged index for a while.
 func (p *process) scheduleRebuild() {
 	if !p.isRebuildScheduled && p.store.HasDamagedIndex() && p.replica.CanRebuild() {
 		p.isRebuildScheduled = true

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"path"
-	"strings"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // A node may lose an acknowledged write only if the faults have destroyed two copies of its record, and it has no third.
@@ -83,7 +83,7 @@ func (n *node) recordCorruptedCopy(corrupted recordCopy) {
 	damage := &n.observed.copyDamage
 	hasFile, isIntact, hasIntactCopy := make(map[string]bool), make(map[copyLocation]bool), make(map[block.Hash]bool)
 	for name := range listFileSizes(n.disk, dataDirectory) {
-		if strings.HasPrefix(name, indexDirectory) {
+		if isInStoreDirectory(name, layout.IndexDirectoryName) {
 			continue
 		}
 		hasFile[path.Base(name)] = true

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 func TestWriteIsDestroyedOnlyByACorruptionOfEachCopy(t *testing.T) {
@@ -38,7 +39,7 @@ func TestWriteIsDestroyedOnlyByACorruptionOfEachCopy(t *testing.T) {
 			if err := errors.Join(opened.Write(&store.Write{Author: "author"}), opened.Write(write), opened.Sync()); err != nil {
 				t.Fatal(err)
 			}
-			fileNames := slices.Collect(maps.Keys(listFileSizes(n.disk, logDirectory)))
+			fileNames := slices.Collect(maps.Keys(listFileSizes(n.disk, findStoreDirectory(n.disk, layout.LogDirectoryName))))
 			fileName := fileNames[slices.IndexFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, ".log") })]
 			content, _ := n.disk.UnsafeGetFileDataBuffer(fileName) // The file was just listed.
 			lacksWrite := func(c recordCopy) bool { return !slices.Contains(c.hashes, write.Hash) }

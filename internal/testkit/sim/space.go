@@ -8,6 +8,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 const (
@@ -41,15 +43,21 @@ func (n *node) countFreeBytes() int64 {
 	if !n.hasSmallDisk && n.foreignBytes == 0 {
 		return free
 	}
-	names, _ := n.disk.List(dataDirectory) // An absent directory has no files.
-	for _, name := range names {
-		if name = dataDirectory + "/" + name; name != indexDirectory {
-			for _, size := range listFileSizes(n.disk, name) {
-				free -= size
-			}
-		}
+	return max(0, free-n.measureFiles(dataDirectory))
+}
+
+func (n *node) measureFiles(path string) (byteCount int64) {
+	if isInStoreDirectory(path, layout.IndexDirectoryName) {
+		return 0
 	}
-	return max(0, free)
+	if info, err := n.disk.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := n.disk.List(path) // An absent directory has no files.
+	for _, name := range names {
+		byteCount += n.measureFiles(path + "/" + name)
+	}
+	return byteCount
 }
 
 // needsSpace reports whether a full disk fails an operation of this kind.
