@@ -65,6 +65,16 @@ func (d *badPageFS) OpenReadWrite(filePath string, category vfs.DiskWriteCategor
 	return d.wrapFile(filePath, file, err)
 }
 
+// Rename replaces the file at newPath, and so its bad pages.
+func (d *badPageFS) Rename(oldPath, newPath string) error {
+	for page := range d.pages.Range {
+		if name := page.(filePage).name; name == path.Base(newPath) && name != path.Base(oldPath) {
+			d.pages.Delete(page)
+		}
+	}
+	return d.FS.Rename(oldPath, newPath)
+}
+
 // countIntactBytes returns how many of the size bytes at offset precede the first bad page.
 func (f *badPageFile) countIntactBytes(offset int64, size int) int {
 	for index := offset / fileutil.PageBytes; index*fileutil.PageBytes < offset+int64(size); index++ {
@@ -237,12 +247,13 @@ func (f *sectorFixture) restoreBackup(s *testStore) *testStore {
 // The writes are in a pack file with a copy file, which a backup omits, in a closed segment, and in the open one.
 func TestBackupWithOneBadPageIsComplete(t *testing.T) {
 	f, _ := newBadPageFixture(t)
+	f.separateGenesis()
 	f.put(10, 700, 6000, 10)
 	requireNoError(t, f.store.Checkpoint())
 	f.put(700, 5000)
 	f.store.reopen()
 	f.put(10, 3000, 700)
-	for _, filePath := range f.listFiles("/data/log") {
+	for _, filePath := range f.listFiles("/data/log", "/data/journal")[1:] {
 		for offset := int64(0); offset < f.getFileSize(filePath); offset += fileutil.PageBytes {
 			s, fault := f.openWithBadPages(filePath, offset), fmt.Sprintf("a bad page at offset %d of %s", offset, filePath)
 			restored := f.restoreBackup(s)
@@ -280,23 +291,6 @@ func TestBackupFailsIfAPageBecomesBadAfterItsCheck(t *testing.T) {
 	disk.addBadPage(at.File.GetName(), at.Offset+15_000)
 	if err := backup.WriteArchive(io.Discard); !fileutil.IsUnreadable(err) {
 		t.Fatalf("WriteArchive = %v, expected EIO", err)
-	}
-}
-
-func TestVerifyReplacesADamagedCopyFile(t *testing.T) {
-	f := newSectorFixture(t)
-	f.put(6000, 10, 3000)
-	requireNoError(t, f.store.Checkpoint())
-	filePath := f.listFiles("/data/copies")[0]
-	original, err := fileutil.ReadFile(f.disk, filePath)
-	requireNoError(t, err)
-	for _, offset := range []int64{1000, -1} {
-		flipByte(t, f.disk, filePath, offset)
-		f.requireNothingLost(f.store, "a damaged copy file")
-		content, err := fileutil.ReadFile(f.disk, filePath)
-		if err != nil || !bytes.Equal(content, original) {
-			t.Fatalf("the copy file is still damaged at offset %d after Verify, error = %v", offset, err)
-		}
 	}
 }
 

@@ -138,8 +138,8 @@ func TestStartTakesTheLastWritesFromTheJournal(t *testing.T) {
 				requireNoError(t, f.disk.Remove(path))
 			}
 			s := openTestStore(t, makeTestOptions(f.disk, 1000))
-			if s.requireJournal(20, Loss{}); s.View().Digest() != f.store.View().Digest() {
-				t.Fatalf("the store has %d blocks, expected %d", s.View().End, f.store.View().End)
+			if s.requireJournal(20, Loss{}); s.View().Digest() != f.store.View().Digest() || !s.IsRebuilt() {
+				t.Fatalf("the store has %d blocks and IsRebuilt is %t, expected %d and a recovery", s.View().End, s.IsRebuilt(), f.store.View().End)
 			}
 		})
 	}

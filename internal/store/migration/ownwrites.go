@@ -30,25 +30,29 @@ const (
 // ListOwnWrites returns the arguments of journal.Adopt. It precedes Run, and any local write.
 func (m *Migration) ListOwnWrites(ctx context.Context) (runs []journal.Run, confirmations []journal.Confirmation, err error) {
 	earlier := m.Store.GetFrontier().Earlier
-	// The files also name the last writes if the log has lost them, or if the store is retired.
-	if err := m.joinOutboxFiles(&earlier); err != nil {
-		return nil, nil, err
-	}
-	rows, err := m.completeOutbox(ctx, &earlier)
-	if len(rows) == 0 || err != nil {
-		return nil, nil, err
-	}
 	// Format 3 has moved the rows of old confirmed writers to the index.
-	var number uint64
+	evicted := make(map[block.Writer]uint64)
 	if err := m.Index.Visit([]byte(keyspace.EvictedRow), func(_, value []byte) error {
-		for _, evicted := range frontier.DecodeOutbox(value) {
-			if findRow(rows, evicted.Last.Dot.Writer) < 0 {
-				number += evicted.Last.Dot.Sequence
-			}
+		for _, row := range frontier.DecodeOutbox(value) {
+			evicted[row.Last.Dot.Writer] = row.Last.Dot.Sequence
 		}
 		return nil
 	}); err != nil {
 		return nil, nil, err
+	}
+	// The files also name the last writes if the log has lost them, or if the store is retired.
+	if err := m.joinOutboxFiles(&earlier, evicted); err != nil {
+		return nil, nil, err
+	}
+	rows, err := m.completeOutbox(ctx, &earlier, evicted)
+	if len(rows) == 0 || err != nil {
+		return nil, nil, err
+	}
+	var number uint64
+	for writer, count := range evicted {
+		if findRow(rows, writer) < 0 {
+			number += count
+		}
 	}
 	peer, relay := journal.Confirmation{Number: number}, journal.Confirmation{Peer: journal.Peer{IsRelay: true}, Number: number}
 	extend := func(confirmed *journal.Confirmation, run journal.Run, next frontier.OutboxConfirmation) {
@@ -78,7 +82,7 @@ func (m *Migration) HasOutboxFile() bool {
 }
 
 // joinOutboxFiles adds the rows of the two files to earlier, except those that format 3 has evicted or confirmed since. It ignores damaged ones.
-func (m *Migration) joinOutboxFiles(earlier *frontier.EarlierWrites) error {
+func (m *Migration) joinOutboxFiles(earlier *frontier.EarlierWrites, evicted map[block.Writer]uint64) error {
 	earlier.Outbox = slices.Clone(earlier.Outbox)
 	hasIndexedRows := len(earlier.Outbox) > 0
 	for _, name := range []string{outboxFileName, lastWriteFileName} {
@@ -99,12 +103,7 @@ func (m *Migration) joinOutboxFiles(earlier *frontier.EarlierWrites) error {
 				continue
 			}
 			for _, row := range frontier.DecodeOutbox(record[:end]) {
-				writer := row.Last.Dot.Writer
-				evicted, err := m.Index.Get(binary.BigEndian.AppendUint64([]byte(keyspace.EvictedRow), uint64(writer)))
-				if err != nil {
-					return err
-				}
-				if writer != 0 && evicted == nil && (!hasIndexedRows || row.Peer.Count < row.Last.Dot.Sequence) {
+				if writer := row.Last.Dot.Writer; writer != 0 && evicted[writer] == 0 && (!hasIndexedRows || row.Peer.Count < row.Last.Dot.Sequence) {
 					earlier.JoinRow(row)
 				}
 			}
@@ -117,15 +116,10 @@ func findRow(rows []frontier.OutboxRow, writer block.Writer) int {
 	return slices.IndexFunc(rows, func(row frontier.OutboxRow) bool { return row.Last.Dot.Writer == writer })
 }
 
-// completeOutbox returns a row for each writer with a block that no relay has confirmed, oldest first, and for some earlier ones.
-// The log supplies those that the outbox lacks: of format 2, which has none, and of the records after the last checkpoint.
-func (m *Migration) completeOutbox(ctx context.Context, earlier *frontier.EarlierWrites) ([]frontier.OutboxRow, error) {
-	// The last confirmed write is included, so that the loss of its holder shows.
-	positions := mergelog.Range{First: max(earlier.RelayEnd, 1) - 1, End: earlier.GetEnd()}
-	hasPositionsOnly := len(earlier.Outbox) == 0 || findRow(earlier.Outbox, 0) >= 0
-	if !hasPositionsOnly {
-		positions.First = earlier.PeerEnd
-	}
+// completeOutbox returns a row for each writer of this device that is not evicted, oldest first. The log supplies those that
+// the outbox lacks: of format 2, which has none, and of the records after the last checkpoint.
+func (m *Migration) completeOutbox(ctx context.Context, earlier *frontier.EarlierWrites, evicted map[block.Writer]uint64) ([]frontier.OutboxRow, error) {
+	positions := mergelog.Range{End: earlier.GetEnd()}
 	// No count can be verified without the ID of the last block.
 	rows := slices.DeleteFunc(slices.Clone(earlier.Outbox), func(row frontier.OutboxRow) bool { return row.Last.ID == block.ID{} || row.Last.Dot.Sequence == 0 })
 	var unlisted []frontier.OutboxRow
@@ -136,7 +130,7 @@ func (m *Migration) completeOutbox(ctx context.Context, earlier *frontier.Earlie
 			hasOwnAuthor := len(content.Author) > 0 && string(content.Author) == m.Author
 			// The oldest range may have been joined with others, and then includes the blocks of other devices.
 			isLocal := earlier.Contains(position) && (hasOwnAuthor || len(earlier.Ranges) < maxUnjoinedRanges || position >= earlier.Ranges[0].End)
-			if ref.Dot.IsLegacy() || !isLocal && (!hasPositionsOnly || position >= earlier.PeerEnd || !hasOwnAuthor && position+1 != earlier.PeerEnd) {
+			if ref.Dot.IsLegacy() || !isLocal && (position >= earlier.PeerEnd || !hasOwnAuthor && position+1 != earlier.PeerEnd) {
 				continue
 			}
 			if index := findRow(rows, ref.Dot.Writer); index >= 0 {
@@ -146,7 +140,7 @@ func (m *Migration) completeOutbox(ctx context.Context, earlier *frontier.Earlie
 				rows, unlisted = slices.Insert(rows, index, unlisted...), nil
 				continue
 			}
-			if findRow(earlier.Outbox, ref.Dot.Writer) >= 0 {
+			if findRow(earlier.Outbox, ref.Dot.Writer) >= 0 || evicted[ref.Dot.Writer] > 0 {
 				continue
 			}
 			index := findRow(unlisted, ref.Dot.Writer)
