@@ -63,7 +63,7 @@ func TestValuesThatOnlyADamagedIndexHasReachTheFleet(t *testing.T) {
 	requireRecords(t, relay, expected)
 	requireVerified(t, relay)
 	waitUntil(t, "the retained index is removed", func() bool {
-		_, err := os.Stat(filepath.Join(tabletDirectory, "index.retained-1"))
+		_, err := os.Stat(filepath.Join(tabletDirectory, "index"))
 		return errors.Is(err, os.ErrNotExist)
 	})
 }
@@ -81,7 +81,7 @@ func TestNewDatasetSalvagesAMovedIndex(t *testing.T) {
 	destroyCatalog(t, options.DataDirectory)
 	requireNoError(t, fleet.open("tablet", identity.RoleTablet).Close())
 
-	retained := filepath.Join(options.DataDirectory, "index.retained-1")
+	retained := filepath.Join(options.DataDirectory, "index")
 	options.DataDirectory, options.Peers = t.TempDir(), nil
 	requireNoError(t, errors.Join(dagkv.Init(options.DataDirectory, options.CredentialsFile), os.Rename(retained, filepath.Join(options.DataDirectory, "index.retained-1"))))
 	node, err := dagkv.Open(options)
@@ -104,8 +104,6 @@ func TestSalvageOfADamagedIndexRevivesNoOverwrittenValue(t *testing.T) {
 	}
 	expected, directory := scanAll(t, relay, dagkv.ScanOptions{}), fleet.options["tablet"].DataDirectory
 	destroyCatalog(t, directory)
-	// Without its heads, no peer can confirm the index, so the tablet compares each version.
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "index", "HEADS"), nil, 0o600))
 	blockCount := relay.Status().MergedBlocks
 
 	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)

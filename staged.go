@@ -29,7 +29,7 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			return
 		}
 		defer release()
-		sorter := stagedSorter{node: n, spans: make(map[uint64]stagedSpan)}
+		sorter := stagedSorter{node: n, spans: make(map[stagedCursor]stagedSpan)}
 		for more := true; more; more = sorter.hasLimit {
 			if err := sorter.readWindow(ctx); err != nil {
 				yield(Record{}, err)
@@ -57,17 +57,23 @@ func (w stagedWrite) makeRecord() Record {
 
 func (w stagedWrite) getSize() int { return stagedWriteOverhead + len(w.key) + len(w.value) }
 
+// stagedCursor is a position among the unmerged blocks of the journal, and then among the staged packs.
+type stagedCursor struct {
+	blockNumber, packNumber uint64
+	hasReadJournal          bool
+}
+
 // stagedSpan has the lowest and the highest version of a staged pack, and the cursor after it.
 type stagedSpan struct {
 	first, last block.Version
-	nextCursor  uint64
+	nextCursor  stagedCursor
 }
 
 // stagedSorter reads the staged writes in windows of ascending versions, so that its memory does not grow with their size.
 type stagedSorter struct {
 	node *Node
 	// spans, by the cursor that has read each pack, let a pass skip the packs outside its window.
-	spans map[uint64]stagedSpan
+	spans map[stagedCursor]stagedSpan
 	// window has the writes above the version after, up to limit if hasLimit. windowBytes is their size.
 	window       []stagedWrite
 	windowBytes  int
@@ -78,7 +84,7 @@ type stagedSorter struct {
 // readWindow replaces window with the next one. A state merge moves packs to higher numbers, so each pass reads to the current end.
 func (s *stagedSorter) readWindow(ctx context.Context) error {
 	s.window, s.windowBytes, s.after, s.hasLimit = nil, 0, s.limit, false
-	for cursor := uint64(0); ; {
+	for cursor := (stagedCursor{}); ; {
 		if span, found := s.spans[cursor]; found && !s.overlapsWindow(span.first, span.last) {
 			cursor = span.nextCursor
 			continue
@@ -88,7 +94,7 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 		packCursor := cursor
 		if err := s.node.useStore(func() (err error) {
 			if err = ctx.Err(); err == nil {
-				staged, err = s.node.store.ReadStaged(&cursor)
+				staged, err = s.readPack(&cursor)
 			}
 			if staged != nil && err == nil {
 				first, last, err = s.addWrites(staged)
@@ -105,6 +111,17 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 			s.trimWindow()
 		}
 	}
+}
+
+// readPack returns the next pack and advances cursor, or returns nil at the end.
+func (s *stagedSorter) readPack(cursor *stagedCursor) (*pack.Pack, error) {
+	if !cursor.hasReadJournal {
+		if unmerged, err := s.node.store.ReadUnmergedWrites(&cursor.blockNumber); unmerged != nil || err != nil {
+			return unmerged, err
+		}
+		*cursor = stagedCursor{hasReadJournal: true}
+	}
+	return s.node.store.ReadStaged(&cursor.packNumber)
 }
 
 func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {

@@ -39,7 +39,7 @@ func interruptReissueWithBlocks(t *testing.T, writeCount int, getKey func(index 
 		carriers, err := p.ListCarriers(func(index int) bool { return index < batchSize })
 		if err == nil && isFirst && len(carriers) > 0 {
 			isFirst = false
-			_, err = successor{s.Store}.commitCarriers(carriers)
+			_, err = (&successor{Store: s.Store}).commitCarriers(carriers)
 		}
 		return err
 	}))

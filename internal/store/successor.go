@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,7 +19,11 @@ import (
 )
 
 // successor is the store as the retirement.Successor of the retired ones.
-type successor struct{ *Store }
+type successor struct {
+	*Store
+	// prunedIDs are those of own blocks that only a hole has. RunDurably saves them, so that the store recognises their CIDs offline.
+	prunedIDs []block.ID
+}
 
 // openRetired lists the retired stores, and merges what needs no peer.
 func (s *Store) openRetired(ctx context.Context) error {
@@ -28,7 +33,7 @@ func (s *Store) openRetired(ctx context.Context) error {
 		return err
 	}
 	s.rebuild.isUnacknowledged.Store(err == nil && (s.generation > 0 && acknowledged == nil || salvaged != nil))
-	if s.retired, err = retirement.Open(s.getRetryingDirectory(), s.generation, s.storeRecord, successor{s}, s.IsRebuilt(), s.options.Logger); err != nil || !s.IsRebuilt() {
+	if s.retired, err = retirement.Open(s.getRetryingDirectory(), s.generation, s.storeRecord, &successor{Store: s}, s.IsRebuilt(), s.options.Logger); err != nil || !s.IsRebuilt() {
 		return err
 	}
 	// A killed Retire may have left the directory of the store without its fsync.
@@ -69,6 +74,35 @@ func (s *Store) CarryRetired(ctx context.Context, now time.Time) error {
 	return s.retired.Carry(ctx, now)
 }
 
+// HasUnmergedBlocks reports whether a block of the journal or of a retired log waits for an ancestor.
+func (s *Store) HasUnmergedBlocks() bool {
+	hasUnmerged, err := s.HasUnmergedWrites()
+	return hasUnmerged || err != nil || s.retired.HasUnmergedBlocks()
+}
+
+// ReadUnmergedWrites returns the next decoded blocks of the journal that are neither merged nor carried, and advances cursor from 0 on. It returns nil at the end.
+func (s *Store) ReadUnmergedWrites(cursor *uint64) (found *pack.Pack, err error) {
+	runs, err := s.listUnmergedRuns(false)
+	errFound := errors.New("the next pack is found")
+	for i := 0; i < len(runs) && err == nil; i++ {
+		span := runs[i].getSpan()
+		if span.First = max(span.First, *cursor+1-min(*cursor, runs[i].Base)); span.First > span.Last {
+			continue
+		}
+		err = s.visitSpan(span, func(p *pack.Pack) (err error) {
+			*cursor = runs[i].Base + p.GetBlockLink(p.Len()-1).Dot.Sequence
+			if found, err = p.Select(func(index int) bool { return span.Contains(p.Blocks[index].Dot) }); err == nil && found != nil {
+				err = cmp.Or(found.DecodeValues(), errFound)
+			}
+			return err
+		})
+	}
+	if errors.Is(err, errFound) {
+		return found, nil
+	}
+	return nil, err
+}
+
 // NeedsRetiredSpace reports whether a catch-up of the size of the retired stores would not fit beside them.
 func (s *Store) NeedsRetiredSpace() bool {
 	return !s.retired.IsEmpty() && s.MeasureSpace().Subtract(s.retired.MeasureFiles()).GetLevel() > SpaceAmple
@@ -89,18 +123,22 @@ func (s *Store) isOwn(content *block.Block) bool {
 	return !content.IsJoin() && (string(content.Author) == s.options.Author || s.journal.IsOwn(content.Dot))
 }
 
-func (s successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(content) }
+func (s *successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(content) }
 
-func (s successor) RunDurably(change func() error) error {
+func (s *successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation
-	if err := change(); err != nil {
+	err := change()
+	if ids := s.prunedIDs; len(ids) > 0 {
+		s.prunedIDs, err = nil, errors.Join(err, s.MarkPruned(ids))
+	}
+	if err != nil {
 		return err
 	}
 	return s.syncGeneration(generation)
 }
 
 // Merge needs no admission for a whole log, whose files are removed in turn. On a full disk it still classifies the blocks, for a peer's confirmation.
-func (s successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.BlockStatus, err error) {
+func (s *successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.BlockStatus, err error) {
 	if err := s.RestoreOwnBlocks(p); err != nil && !isDiskFull(err) {
 		return nil, err
 	}
@@ -109,7 +147,8 @@ func (s successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.Bl
 	s.waitForMemtable()
 	err = s.withCommitLock(func() (err error) {
 		if hasRoom {
-			if result, err := s.ingest(p, ingestOrigin{skipsStaging: !isStaging}, s.options.Now()); err != nil || result.Merged == p.Len() {
+			// An operator may have moved the files to a new dataset.
+			if result, err := s.ingest(p, ingestOrigin{skipsStaging: !isStaging}, s.options.Now()); err != nil && !errors.Is(err, ErrForeignDataset) || result.Merged == p.Len() {
 				return err
 			}
 		}
@@ -138,18 +177,20 @@ func (s *Store) findRetiredStatus(p *pack.Pack, index int, acceptsStaged bool) (
 	// The journal keeps a block until it is merged or carried.
 	if s.journal.CountStored(journal.Span{Writer: ref.Dot.Writer, First: ref.Dot.Sequence, Last: ref.Dot.Sequence}) > 0 {
 		if stored, err := s.journal.FindRef(s.journal.FindNumber(ref.Dot)); stored == ref || err != nil {
-			return retirement.StatusSafe, err
+			return retirement.StatusJournaled, err
 		}
 	}
 	return retirement.StatusUnmerged, nil
 }
 
-func (s successor) Carry(p *pack.Pack) (int, error) {
+func (s *successor) Carry(p *pack.Pack) (int, error) {
 	var lookupError error
 	carriers, err := p.ListCarriers(func(index int) bool {
 		status, err := s.findRetiredStatus(p, index, false)
-		lookupError = errors.Join(lookupError, err)
-		return status != retirement.StatusSafe
+		if lookupError = errors.Join(lookupError, err); status == retirement.StatusUnverified && !p.Blocks[index].Dot.IsLegacy() {
+			s.prunedIDs = append(s.prunedIDs, p.Hashes()[index].ID())
+		}
+		return status == retirement.StatusUnverified || status == retirement.StatusUnmerged
 	})
 	if err = errors.Join(err, lookupError); err != nil {
 		return 0, err
@@ -157,7 +198,7 @@ func (s successor) Carry(p *pack.Pack) (int, error) {
 	return s.commitCarriers(carriers)
 }
 
-func (s successor) CarryVersions(versions []state.IntactVersion) (int, error) {
+func (s *successor) CarryVersions(versions []state.IntactVersion) (int, error) {
 	var carriers []*block.Block
 	for _, version := range versions {
 		carrier, err := s.makeVersionCarrier(version)
@@ -171,7 +212,7 @@ func (s successor) CarryVersions(versions []state.IntactVersion) (int, error) {
 	return s.commitCarriers(carriers)
 }
 
-func (s successor) commitCarriers(carriers []*block.Block) (carriedCount int, err error) {
+func (s *successor) commitCarriers(carriers []*block.Block) (carriedCount int, err error) {
 	if len(carriers) == 0 {
 		return 0, nil
 	}
@@ -212,7 +253,7 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 	return carrier, nil
 }
 
-func (s successor) RecordLoss(carriedCount int) error {
+func (s *successor) RecordLoss(carriedCount int) error {
 	if defect.IsEnabled(defect.NoLossReport) {
 		return nil
 	}

@@ -43,17 +43,18 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	if isPruning {
 		return false // A step that began before the damage was found may still add a hole.
 	}
-	return (r.store.HasWholeLog() || canReplaceHoles(slices.Concat(r.Status(0).Peers, recentPeers), r.store.View())) && r.store.HasRoomToRebuild()
+	return (r.store.HasWholeLog() || canReplaceHoles(slices.Concat(r.Status(0).Peers, recentPeers), r.store.View(), r.State() == StateReady)) && r.store.HasRoomToRebuild()
 }
 
 // canReplaceHoles reports whether peers include a ready relay, or have every block in the holes of view between them.
-func canReplaceHoles(peers []PeerStatus, view *store.View) bool {
+// A replica that is not serving loses nothing by its retirement, so it also accepts peers that wait for it.
+func canReplaceHoles(peers []PeerStatus, view *store.View, isServing bool) bool {
 	isMerged := make(map[block.Ref]bool)
 	for _, peer := range peers {
-		if !peer.isReady {
+		if isServing && !peer.isReady {
 			continue
 		}
-		if peer.IsRelay || peer.hasMergedHoles {
+		if peer.IsRelay && peer.isReady || peer.hasMergedHoles {
 			return true
 		}
 		for _, head := range peer.mergedHoleHeads {

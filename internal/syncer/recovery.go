@@ -91,8 +91,9 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 	if r.store.NeedsRetiredSpace() {
 		r.askAboutRetiredHeads(now, retired.ReleaseConfirmed())
 	}
+	needsAncestor := r.store.HasUnmergedBlocks()
 	r.mutex.Lock()
-	hasCaughtUp := r.hasCaughtUp()
+	hasCaughtUp := r.hasCaughtUp() || r.State() == StateReady && !needsAncestor
 	r.mutex.Unlock()
 	if view := r.store.View(); err == nil && hasCaughtUp && view.End > 0 && !view.IsSweeping {
 		err = r.store.CarryRetired(ctx, now)

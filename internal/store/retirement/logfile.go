@@ -38,11 +38,11 @@ type logFile struct {
 // tipSet follows the childless blocks of packs in topological order.
 type tipSet []block.Ref
 
-// addUnsafe adds the blocks of p whose status is not StatusSafe.
+// addUnsafe adds the blocks of p that neither the successor nor the journal has.
 func (t *tipSet) addUnsafe(p *pack.Pack, statuses []BlockStatus) {
 	hasChild := make(map[block.ID]bool)
 	for i, status := range statuses {
-		if status != StatusSafe {
+		if status > StatusJournaled {
 			*t = append(*t, p.GetBlockLink(i).Ref())
 			for _, parent := range p.Parents(i) {
 				hasChild[p.Table[parent].ID()] = true
@@ -121,6 +121,7 @@ func (f *logFile) visitPacks(ctx context.Context, visit func(*mergelog.Pack) err
 // merge durably merges the blocks that can merge, and records what remains.
 func (f *logFile) merge(ctx context.Context, successor Successor) error {
 	next, end := logFile{files: f.files, name: f.name, isScanned: true}, successor.LatestEnd()
+	var isJournaled bool
 	if err := successor.RunDurably(func() error {
 		return next.visitPacks(ctx, func(p *mergelog.Pack) error {
 			statuses, err := successor.Merge(p.Pack, false)
@@ -131,7 +132,7 @@ func (f *logFile) merge(ctx context.Context, successor Successor) error {
 				}
 			}
 			next.tips.addUnsafe(p.Pack, statuses)
-			next.end = max(next.end, p.Range().End)
+			next.end, isJournaled = max(next.end, p.Range().End), isJournaled || slices.Contains(statuses, StatusJournaled)
 			return err
 		})
 	}); err != nil {
@@ -141,7 +142,7 @@ func (f *logFile) merge(ctx context.Context, successor Successor) error {
 	if areMerged, _ := successor.AreMerged(next.firstParents); areMerged && successor.LatestEnd() == end {
 		next.firstParents = []block.Ref{next.firstUnmerged}
 	}
-	next.isSafe = len(next.tips) == 0
+	next.isSafe = len(next.tips) == 0 && !isJournaled
 	*f = next
 	return nil
 }

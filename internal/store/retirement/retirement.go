@@ -26,8 +26,10 @@ import (
 type BlockStatus uint8
 
 const (
-	// StatusSafe is a block that the successor or the journal has.
+	// StatusSafe is a block that the successor has.
 	StatusSafe BlockStatus = iota
+	// StatusJournaled is an unmerged block that the journal has, and so needs no confirmation.
+	StatusJournaled
 	// StatusUnverified is a block that a hole covers without a proof by hash, and that no other device would carry.
 	StatusUnverified
 	// StatusUnmerged is a block with an unmerged ancestor.
@@ -62,8 +64,8 @@ type Set struct {
 	successor Successor
 	logger    *slog.Logger
 
-	// isEmpty and isUncarried mirror stores, so that their readers never wait for a step.
-	isEmpty, isUncarried atomic.Bool
+	// These mirror stores, so that their readers never wait for a step.
+	isEmpty, isUncarried, hasUnmerged atomic.Bool
 
 	// mutex guards these, and is held during a step. It is taken before every lock of the successor.
 	mutex   sync.Mutex
@@ -96,6 +98,9 @@ func Open(root layout.Directory, generation uint64, record *Record, successor Su
 func (s *Set) publish() {
 	s.isEmpty.Store(len(s.stores) == 0)
 	s.isUncarried.Store(slices.ContainsFunc(s.stores, (*retiredStore).needsCarry))
+	s.hasUnmerged.Store(slices.ContainsFunc(s.stores, func(retired *retiredStore) bool {
+		return slices.ContainsFunc(retired.files, func(file *logFile) bool { return !file.isScanned || file.hasUnmerged() })
+	}))
 }
 
 // IsEmpty reports whether no retired file remains.
@@ -103,6 +108,9 @@ func (s *Set) IsEmpty() bool { return s.isEmpty.Load() }
 
 // IsUncarried reports whether a retired store may have readable content that the successor lacks.
 func (s *Set) IsUncarried() bool { return s.isUncarried.Load() }
+
+// HasUnmergedBlocks reports whether a retired block may wait for an ancestor.
+func (s *Set) HasUnmergedBlocks() bool { return s.hasUnmerged.Load() }
 
 // runStep runs step under the mutex, and then removes what has become safe.
 func (s *Set) runStep(step func() error) error {

@@ -140,7 +140,7 @@ func (r *retiredStore) scheduleUnmergedFiles() {
 func (r *retiredStore) checkWhole() error {
 	var end uint64
 	for _, file := range r.files {
-		if end = max(end, file.end); !file.isSafe {
+		if end = max(end, file.end); !file.isScanned || len(file.tips) > 0 {
 			return nil
 		}
 	}
@@ -201,7 +201,7 @@ func (r *retiredStore) removeSafeLogFiles() (err error) {
 	}
 	keepsSegments := r.set.isProvisional || !r.isStagedRestored || len(r.stagedTips) > 0 && !r.isCarried && !r.isIndexSafe
 	r.files = slices.DeleteFunc(r.files, func(file *logFile) bool {
-		isRemovable := err == nil && file.isSafe && (!file.isUnreadable || r.isWhole) && (file != lastPack || !r.set.isProvisional) && (!file.isSegment() || !keepsSegments)
+		isRemovable := err == nil && (r.isWhole || file.isSafe && !file.isUnreadable) && (file != lastPack || !r.set.isProvisional) && (!file.isSegment() || !keepsSegments)
 		if isRemovable {
 			if err = file.files.FS.Remove(file.files.Join(file.name)); errors.Is(err, fs.ErrNotExist) {
 				err = nil
