@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,26 +49,46 @@ func (f indexFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// watchedFS also reports the bad sectors of directories and inodes.
-type watchedFS struct{ indexFS }
+// watchedFS reports every failed read, which the reader of a closed index may take for damage.
+type watchedFS struct {
+	vfs.FS
+	report func()
+}
 
-// WatchBadSectors returns fileSystem, and calls report when a listing, an Open or a read meets a bad sector.
-func WatchBadSectors(fileSystem vfs.FS, report func()) vfs.FS {
-	return watchedFS{indexFS{fileSystem, func(err error) {
-		if IsBadSector(err) {
-			report()
-		}
-	}}}
+// WatchReadErrors returns fileSystem, and calls report when a listing, an Open or a read fails on a file that exists.
+func WatchReadErrors(fileSystem vfs.FS, report func()) vfs.FS { return watchedFS{fileSystem, report} }
+
+func (f watchedFS) observe(err error) error {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
+		f.report()
+	}
+	return err
 }
 
 func (f watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.indexFS.Open(name, options...)
-	f.reportDamage(err)
-	return file, err
+	file, err := f.FS.Open(name, options...)
+	if f.observe(err) != nil {
+		return nil, err
+	}
+	return watchedFile{file, f}, nil
 }
 
 func (f watchedFS) List(directory string) ([]string, error) {
 	names, err := ListEntries(layout.Directory{FS: f.FS, Path: directory})
-	f.reportDamage(err)
-	return names, err
+	return names, f.observe(err)
+}
+
+type watchedFile struct {
+	vfs.File
+	fileSystem watchedFS
+}
+
+func (f watchedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	return count, f.fileSystem.observe(err)
+}
+
+func (f watchedFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.fileSystem.observe(err)
 }

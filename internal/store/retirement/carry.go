@@ -19,7 +19,7 @@ const maxVersionBatch = 512
 
 // watchIndex returns tables with reads that set isIndexUnreadable if they fail.
 func (r *retiredStore) watchIndex(tables layout.Directory) layout.Directory {
-	tables.FS = recovery.WatchBadSectors(tables.FS, func() { r.isIndexUnreadable = true })
+	tables.FS = recovery.WatchReadErrors(tables.FS, func() { r.isIndexUnreadable = true })
 	return tables
 }
 
