@@ -19,8 +19,11 @@ func TestBackupRefusesADamagedLog(t *testing.T) {
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	value := makeRandomBytes(7, 1000)
 	putValue(t, relay, "photo", string(value))
-	fleet.damageLog("relay", value[100:], 10)
-	if err := relay.Backup(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrDamaged) {
+	// The author would take the block from its journal.
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, relay.Close())
+	fleet.damageLog("tablet", value[100:], 10)
+	if err := tablet.Backup(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrDamaged) {
 		t.Fatalf("Backup = %v, expected ErrDamaged", err)
 	}
 }

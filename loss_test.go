@@ -87,11 +87,10 @@ func TestWritesThatWereStagedByASalvageStayUnreplicated(t *testing.T) {
 
 	var history bytes.Buffer
 	requireNoError(t, relay.ExportHistory(t.Context(), &history))
-	fleet.configure = func(options *dagkv.Options) { options.ForceReady = true }
-	tablet := fleet.openReady("tablet", identity.RoleTablet)
+	tablet := fleet.open("tablet", identity.RoleTablet)
 	_, err := tablet.ImportHistory(t.Context(), &history)
 	requireNoError(t, err)
-	waitUntil(t, "the staged write is merged", func() bool { return tablet.Status().StagedBlocks == 0 })
+	waitUntil(t, "the write is merged", func() bool { return tablet.Status().MergedBlocks == relay.Status().MergedBlocks+1 })
 	if status := tablet.Status(); status.UnreplicatedBlocks != 1 || status.LostBlocks > 0 {
 		t.Fatalf("status = %+v, expected one unreplicated write and no loss", status)
 	}
