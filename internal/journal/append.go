@@ -17,8 +17,8 @@ const (
 	framesPerSegment                           = 16
 	// maxSmallFrameBytes is the size up to which writing a frame's space twice costs less than a change of the file's metadata.
 	maxSmallFrameBytes = 64 << 10
-	// maxRecentBlocks limits Journal.recent.
-	maxRecentBlocks = 4096
+	// maxRecentBlocks limits Journal.recent and Journal.lastRead.
+	maxRecentBlocks = pack.MaxBlocks
 )
 
 // segmentWriter appends to a segment that this run has created, so no torn frame is ever overwritten.
@@ -108,7 +108,7 @@ func (j *Journal) Add(p *pack.Pack) {
 	j.extendRun(getLastRef(p))
 	j.pending = append(j.pending, p)
 	if len(j.recent)+p.Len() > maxRecentBlocks {
-		j.recent = slices.Delete(j.recent, 0, max(0, len(j.recent)-maxRecentBlocks/2))
+		j.recent = slices.Delete(j.recent, 0, max(0, len(j.recent)-min(maxRecentBlocks/2, maxRecentBlocks-p.Len())))
 	}
 	for i := range p.Len() {
 		j.recent = append(j.recent, p.GetBlockLink(i).Ref())

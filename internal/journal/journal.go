@@ -35,7 +35,7 @@ type Journal struct {
 	reservedBytes int
 	lastHalfBytes int
 	lastSegmentID uint64
-	// lastRead has the blocks of the segment that FindRef has read last.
+	// lastRead has the blocks from the one that FindRef has last read from a segment.
 	lastRead []block.Ref
 
 	// confirmationMutex serializes the changes of confirmations, and guards confirmationFile. It is taken before fileMutex.

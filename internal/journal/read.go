@@ -136,8 +136,10 @@ func (j *Journal) FindRef(number uint64) (ref block.Ref, err error) {
 			return ref, err
 		}
 		for _, p := range packs {
-			for i := range p.Len() {
-				refs = append(refs, p.GetBlockLink(i).Ref())
+			for i := 0; i < p.Len() && len(refs) < maxRecentBlocks; i++ {
+				if next := p.GetBlockLink(i).Ref(); next.Dot.Sequence >= ref.Dot.Sequence {
+					refs = append(refs, next)
+				}
 			}
 		}
 		j.fileMutex.Lock()
