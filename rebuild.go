@@ -58,6 +58,9 @@ func (n *Node) rebuildIndex(stopped *replicaRun) error {
 
 // waitUntilRebuildable returns false if the node closes first. Meanwhile an offline tablet keeps serving the intact keys.
 func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
+	if !run.store.HasRoomToRebuild() {
+		n.logger.Error("the rebuild of the index waits for disk space")
+	}
 	for !run.replica.CanRebuild() {
 		select {
 		case <-n.closing.Done():

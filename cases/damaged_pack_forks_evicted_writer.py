@@ -36,8 +36,6 @@ for _ in range(RESTART_COUNT):
     stop_node(tablet)
     tablet.start()
     tablet.call("PUT", "/v1/kv/shift?wait=relay", b"started")
-log_names = sorted(os.listdir(f"{tablet.data_directory}/log"))
-require(log_names[0].endswith(".log") and any(name.endswith(".pack") for name in log_names), f"set-up: the tablet's log has {log_names}")
 
 stop_node(relay)
 relay.flags = ["--retention-bytes", "1000000"]

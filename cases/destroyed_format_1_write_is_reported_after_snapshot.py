@@ -12,19 +12,6 @@ from faults import *
 IS_CONTROL = os.environ.get("TEST_CONTROL") == "1"
 
 
-def damage_all_copies(node: Node, marker: bytes) -> int:
-    """Flips one bit in each instance of marker in log/ and copies/, and returns their count."""
-    damaged_count = 0
-    for directory, _, names in itertools.chain(os.walk(f"{node.data_directory}/log"), os.walk(f"{node.data_directory}/copies")):
-        for name in names:
-            with open(f"{directory}/{name}", "r+b") as file:
-                content, offset = file.read(), -1
-                while (offset := content.find(marker, offset + 1)) >= 0:
-                    os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), offset)
-                    damaged_count += 1
-    return damaged_count
-
-
 first_binary = BINARY if IS_CONTROL else build_release("fbfa372")
 set_up()
 relay = Node("relay", "relay", initialize=True, binary=first_binary)

@@ -18,10 +18,6 @@ def flip_bit(path):
         os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), 0)
 
 
-def has_retained_index(node):
-    return os.path.exists(f"{node.data_directory}/index.retained-1")
-
-
 relay, = start_relays(1)
 tablets = [Node(f"tablet-{index}", peers=[relay], data_directory=mount_tmpfs(f"disk-{index}", 200) + "/data") for index in range(8)]
 wait_for_convergence([relay, *tablets])
@@ -39,12 +35,11 @@ tablets = [tablet for tablet in tablets if tablet.get_status().get("pruned_block
 require(tablets, "set-up: no tablet has pruned")
 for tablet in tablets:
     stop_node(tablet)
-    log_message(tablet.name, "has a HEADS of", os.path.getsize(f"{tablet.data_directory}/index/HEADS"), "bytes")
     for name in os.listdir(f"{tablet.data_directory}/index"):
         if name.endswith(".sst"):
             flip_bit(f"{tablet.data_directory}/index/{name}")
     tablet.start()
     require("rebuilding the index" in read_log(tablet), "set-up: the start has not read the damage")
 wait_for_convergence([relay, *tablets])
-poll_until(lambda: not any(map(has_retained_index, tablets)), 30)
-finish_check([f"{tablet.name} keeps index.retained-1 30 s after its convergence" for tablet in tablets if has_retained_index(tablet)])
+poll_until(lambda: not any(map(has_retired_index, tablets)), 30)
+finish_check([f"{tablet.name} keeps its retired index 30 s after its convergence" for tablet in tablets if has_retired_index(tablet)])

@@ -15,10 +15,10 @@ KEY = "order/1"
 
 def add_bad_sectors(marker: bytes) -> None:
     locations = []
-    for path in glob.glob(f"{tablet.data_directory}/log/*"):
+    for path in list_block_files(tablet):
         with open(path, "rb") as file:
             locations += [(path, match.start()) for match in re.finditer(re.escape(marker), file.read())]
-    require(len(locations) == 2, f"set-up: the log has {len(locations)} instances of the write, expected 2")
+    require(len(locations) == 4, f"set-up: the log and the journal have {len(locations)} instances of the write, expected 4")
     for path, offset in locations:
         disk.add_bad_sector(path, offset)
 
@@ -54,7 +54,7 @@ require(list_live_values(tablet) == ["open"], f"set-up: the live values are {lis
 tablet.call("PUT", f"/v1/kv/{KEY}?wait=relay", b"final")
 
 disk.bad_offsets = set()
-wait_until(lambda: not glob.glob(f"{tablet.data_directory}/unreadable/*@*"), 90, "set-up: the salvage of the kept file")
+wait_until(lambda: not glob.glob(f"{tablet.data_directory}/log/*"), 90, "set-up: the salvage of the kept file")
 time.sleep(3)
 wait_for_convergence([relay, tablet])
 live_values = {node.name: list_live_values(node) for node in (tablet, relay)}

@@ -55,8 +55,8 @@ log_message("the tombstone is purged")
 
 disk.bad_offsets = set()
 stop_node(tablet)
-tablet.start()  # A start reads the files in unreadable/ without the backoff.
-poll_until(lambda: not glob.glob(f"{tablet.data_directory}/unreadable/*"), 20)
+tablet.start()  # A start reads the retired files without the backoff.
+poll_until(lambda: not glob.glob(f"{tablet.data_directory}/log/*"), 20)
 time.sleep(3)
 wait_for_convergence([relay, tablet])
 log_message(describe_node(tablet))

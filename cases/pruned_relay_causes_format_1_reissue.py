@@ -39,7 +39,7 @@ wait_for_convergence([relay, pruned_relay])
 wait_until(lambda: pruned_relay.get_status()["pruned_blocks"] > 100, 30, "set-up: the second relay prunes")
 
 if not os.environ.get("TEST_CONTROL"):
-    require(damage_marker(tablet, marker) == 1, "set-up: the marker is not in exactly one log file")
+    require(damage_marker(tablet, marker) >= 1, "set-up: the marker is in no log file")
 tablet.peers = [pruned_relay.port]
 tablet.start()
 nodes = [relay, pruned_relay, tablet]

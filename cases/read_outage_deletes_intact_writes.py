@@ -36,9 +36,9 @@ time.sleep(5)
 link.set_enabled(True)
 time.sleep(OUTAGE_DURATION_S - 5)
 disk.fails_all_reads = False
-log_message(describe_node(tablet), "kept files:", len(glob.glob(f"{tablet.data_directory}/unreadable/*")))
+log_message(describe_node(tablet), "kept files:", len(glob.glob(f"{tablet.data_directory}/log/*")))
 
 poll_until(lambda: not list_lost_keys(relay) and not list_lost_keys(tablet), 60, 2)
-log_message(describe_node(tablet), "kept files:", len(glob.glob(f"{tablet.data_directory}/unreadable/*")))
+log_message(describe_node(tablet), "kept files:", len(glob.glob(f"{tablet.data_directory}/log/*")))
 finish_check([f"60 s after the outage, {node.name} lacks {len(lost_keys)} of the {WRITE_COUNT} acknowledged writes"
               for node in (tablet, relay) if (lost_keys := list_lost_keys(node))])

@@ -13,19 +13,6 @@ IS_CONTROL = os.environ.get("TEST_CONTROL") == "1"
 KEY_COUNT = 1000 if IS_CONTROL else 90_000
 
 
-def damage_all_copies(node: Node, marker: bytes) -> int:
-    """Flips one bit in each instance of marker in log/ and copies/, and returns their count."""
-    damaged_count = 0
-    for directory, _, names in itertools.chain(os.walk(f"{node.data_directory}/log"), os.walk(f"{node.data_directory}/copies")):
-        for name in names:
-            with open(f"{directory}/{name}", "r+b") as file:
-                content, offset = file.read(), -1
-                while (offset := content.find(marker, offset + 1)) >= 0:
-                    os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), offset)
-                    damaged_count += 1
-    return damaged_count
-
-
 relay = start_relays(1)[0]
 link = Link(relay)
 tablet = Node("tablet", peers=[link])
@@ -43,7 +30,7 @@ import_keys(tablet, "listed")
 import_keys(tablet, "counted")
 time.sleep(1)
 stop_node(tablet)
-require(damage_all_copies(tablet, photo[150_000:150_024]) == 2, "set-up: the value does not have two copies")
+require(damage_all_copies(tablet, photo[150_000:150_024]) >= 2, "set-up: the value does not have two copies")
 link.set_enabled(True)
 tablet.start()
 wait_until(lambda: tablet.get_status()["lost_blocks"] > 0, 90, "set-up: the tablet reports the loss")

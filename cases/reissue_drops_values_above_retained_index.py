@@ -39,7 +39,7 @@ for path in glob.glob(f"{tablet.data_directory}/index/CATALOG*"):
         os.pwrite(catalog.fileno(), bytes([catalog.read()[20] ^ 1]), 20)
 relay.start(), tablet.start()
 require(poll_until(lambda: has_converged([relay, tablet]), 90) is not None, f"set-up: the tablet has not caught up: {describe_node(tablet)}")
-require(glob.glob(f"{tablet.data_directory}/index.retained-*"), "set-up: the tablet has retained no index")
+require(has_retired_index(tablet), "set-up: the tablet has retained no index")
 time.sleep(3)  # The next pass over the orphans stages the last 4 MiB of the log again.
 log_message(describe_node(tablet))
 relay.call("POST", "/v1/import", run_cli("export", "--data", tablet.data_directory, "--staged").encode())

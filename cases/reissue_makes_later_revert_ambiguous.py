@@ -23,8 +23,7 @@ for index in range(20):  # Some write follows its predecessor by exactly 1 ms.
 tablet.put("meter", "199")
 stop_node(tablet)
 if not IS_CONTROL:
-    while damage_marker(tablet, lost_value[1000:1032]):
-        pass
+    damage_all_copies(tablet, lost_value[1000:1032])
 link.set_enabled(True)
 tablet.start()
 require(poll_until(lambda: relay.get("meter")[1] == "199" and has_converged([relay, tablet]), 120) is not None, "set-up: the burst has not reached the relay")

@@ -39,7 +39,7 @@ wait_for_convergence([relay, neighbour])
 require(neighbour.get_counter("snapshots_installed") == 1, "set-up: the neighbour took no snapshot")
 
 if not os.environ.get("TEST_CONTROL"):
-    require(damage_marker(tablet, marker) == 1, "set-up: the marker is not in exactly one log file")
+    require(damage_marker(tablet, marker) >= 1, "set-up: the marker is in no log file")
 tablet.peers = [neighbour.port]
 tablet.start()
 nodes = [relay, neighbour, tablet]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The only relay has pruned by --retention-age, so its index has the only copy of a confirmed write. One start can read neither the directory block of index/ nor HOLES.
+"""The only relay has pruned by --retention-age, so its index has the only copy of a confirmed write. One start can read neither the directory block of index/ nor a copy of control/stores.
 Once both are readable again, with every byte intact, a restart must serve the value.
 
 The relay runs on ext4 over a block device with bad sectors. TEST_CONTROL=1 has no bad sector.
@@ -31,7 +31,7 @@ if not os.environ.get("TEST_CONTROL"):
     disk.bad_offsets = {int(block_text) * 4096}
 disk.run_command(f"mount -o loop,noatime {WORK_DIRECTORY}/fuse/image {disk.mount_point}")
 if not os.environ.get("TEST_CONTROL"):
-    disk.add_bad_sector(f"{relay.data_directory}/HOLES", 0)
+    disk.add_bad_sector(f"{relay.data_directory}/control/stores.0", 0)
 with contextlib.suppress(SystemExit):
     relay.start()
 stop_node(relay)

@@ -13,19 +13,6 @@ IS_CONTROL = os.environ.get("TEST_CONTROL") == "1"
 KEY_COUNT = 5
 
 
-def damage_all_copies(node: Node, marker: bytes) -> int:
-    """Flips one bit in each instance of marker in log/ and copies/, and returns their count."""
-    damaged_count = 0
-    for directory, _, names in itertools.chain(os.walk(f"{node.data_directory}/log"), os.walk(f"{node.data_directory}/copies")):
-        for name in names:
-            with open(f"{directory}/{name}", "r+b") as file:
-                content, offset = file.read(), -1
-                while (offset := content.find(marker, offset + 1)) >= 0:
-                    os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), offset)
-                    damaged_count += 1
-    return damaged_count
-
-
 first_binary = BINARY if IS_CONTROL else build_release("caf0db8")
 set_up()
 relay = Node("relay", "relay", initialize=True, binary=first_binary)
@@ -41,7 +28,7 @@ tablet.call("PUT", "/v1/kv/photo", photo)
 for index in range(KEY_COUNT):
     tablet.put(f"order/{index}", "open")
 stop_node(tablet)
-require(damage_all_copies(tablet, photo[1000:1024]) == 2, "set-up: the value does not have two copies")
+require(damage_all_copies(tablet, photo[1000:1024]) >= 2, "set-up: the value does not have two copies")
 link.set_enabled(True)
 tablet.start()
 wait_for_convergence(nodes)

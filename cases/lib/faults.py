@@ -152,6 +152,29 @@ def damage_marker(node, marker):
     return damaged_count
 
 
+def list_block_files(node) -> list[str]:
+    """Returns the files of the first store's log and of the journal, and the copy files of an earlier release."""
+    directories = [f"{node.data_directory}/{name}" for name in ("log", "journal", "copies")]
+    return [f"{directory}/{name}" for directory in directories if os.path.isdir(directory) for name in os.listdir(directory)]
+
+
+def damage_all_copies(node, marker: bytes) -> int:
+    """Flips one bit in each instance of marker in list_block_files, and returns their count."""
+    damaged_count = 0
+    for path in list_block_files(node):
+        with open(path, "r+b") as file:
+            content, offset = file.read(), -1
+            while (offset := content.find(marker, offset + 1)) >= 0:
+                os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), offset)
+                damaged_count += 1
+    return damaged_count
+
+
+def has_retired_index(node) -> bool:
+    """Reports whether the first store is retired, and still has its index."""
+    return os.path.exists(f"{node.data_directory}/store-1") and os.path.exists(f"{node.data_directory}/index")
+
+
 def list_revocation_paths(node) -> list[str]:
     return [f"{node.data_directory}/control/revocations.{index}" for index in range(2)]
 

@@ -9,6 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // lossFormat is that of the report in a backup, and in the loss file of earlier store formats.
@@ -40,7 +41,7 @@ func (s *Store) adoptLossFiles() (err error) {
 		if errors.Is(readError, fs.ErrNotExist) {
 			continue
 		}
-		if readError != nil && !fileutil.IsUnreadable(readError) {
+		if readError != nil && !recovery.IsBadSector(readError) {
 			return readError
 		}
 		if _, statError := directory.FS.Stat(path); statError != nil {

@@ -101,6 +101,12 @@ func (d *dataDirectory) openStore(ctx context.Context) (s *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if !needsSuccessor && s.canReinstatePredecessor() {
+		if err := errors.Join(s.closeFiles(), s.storeDirectory.RemoveAll(), d.directory.Sync()); err != nil {
+			return nil, fmt.Errorf("remove the empty store in %s: %w", s.storeDirectory.Path, err)
+		}
+		return d.openStore(ctx)
+	}
 	if err := s.migrate(ctx); err != nil {
 		s.options.Logger.Error("cannot upgrade the data directory yet; free disk space", "error", err)
 	}
@@ -109,6 +115,15 @@ func (d *dataDirectory) openStore(ctx context.Context) (s *Store, err error) {
 		s.startBackground()
 	}
 	return s, nil
+}
+
+// canReinstatePredecessor reports whether s is an empty successor of a relay's store that opens again. That relay may have no peer to catch up from.
+func (s *Store) canReinstatePredecessor() bool {
+	if s.generation == 0 || !s.options.IsRelay || s.LatestEnd() > 0 || !s.storeRecord.MayReinstate(s.generation-1) {
+		return false
+	}
+	predecessor := s.newStore(s.generation - 1)
+	return predecessor.openIndexAndLog() == nil && predecessor.closeFiles() == nil && !predecessor.HasDamagedIndex()
 }
 
 // errUnusable is a store that must be retired before it serves.

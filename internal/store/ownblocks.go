@@ -196,6 +196,9 @@ func (s *Store) CarryJournal() error {
 			}
 		}
 	}
+	if loss.ReissuedCount > 0 {
+		s.options.Logger.Warn("local writes had an ancestor that no peer in reach has, and were written again", "reissued", loss.ReissuedCount)
+	}
 	// A carrier without a report would hide that its write follows one that is gone.
 	if loss.LostCount = max(loss.LostCount, min(loss.ReissuedCount, 1)); loss != (Loss{}) {
 		if err := s.recordLoss(loss); err != nil {

@@ -241,3 +241,48 @@ func TestKilledMergeOfAWholeLogStillProvesItWhole(t *testing.T) {
 		s.close()
 	}
 }
+
+func TestRelayReturnsToAPrunedStoreThatOpensAgain(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	f.receive(100)
+	s := f.store
+	s.close()
+	s.options.IsRelay = true
+	disk.failDirectory("/data/index")
+	for range 2 {
+		s.reopen()
+		requireNoError(t, s.AcknowledgeRebuild())
+		if _, err := s.retired.MergeNext(t.Context(), testTime); err != nil || s.View().End > 0 {
+			t.Fatalf("MergeNext = %v with %d blocks, expected an empty successor", err, s.View().End)
+		}
+	}
+	disk.intercept.Store(nil)
+	if s.reopen(); s.IsRebuilt() || !s.retired.IsEmpty() {
+		t.Fatalf("IsRebuilt = %t and IsEmpty = %t, expected the first store", s.IsRebuilt(), s.retired.IsEmpty())
+	}
+	s.requireState(f.history.mergeBlocks(makeSet(f.history.blocks)))
+}
+
+func TestWritesThatAnEarlierReleaseHasReissuedAreNotCarried(t *testing.T) {
+	f, _ := newSwitchedFixture(t)
+	for range 3 {
+		f.receive(100)
+	}
+	f.store.close()
+	requireNoError(t, errors.Join(f.disk.Rename("/data/log", "/aside"), f.disk.RemoveAll("/data")))
+	f.store.open()
+	f.store.deliver(f.history.blocks[:1], 1)
+	f.store.close()
+	first, last := f.history.blocks[1].Dot, f.history.blocks[3].Dot
+	for _, name := range []string{
+		fmt.Sprintf("givenup-%x-%d-%d", uint64(first.Writer), first.Sequence, last.Sequence), fmt.Sprintf("lost-%x-%d-%[2]d", uint64(last.Writer), last.Sequence),
+	} {
+		requireNoError(t, fileutil.WriteFile(f.disk, "/aside/"+name, nil))
+	}
+	requireNoError(t, f.disk.Rename("/aside", "/data/unreadable"))
+	f.store.open()
+	f.store.carry()
+	for key, expected := range map[string]int{"key1": 0, "key2": 0, "key3": 1} {
+		f.store.requireVersionCount(key, expected)
+	}
+}

@@ -40,7 +40,7 @@ func (s *Store) openRetired(ctx context.Context) error {
 	if err := s.directory.Sync(); err != nil {
 		return err
 	}
-	s.options.Logger.Warn("merging the log of a retired store")
+	s.options.Logger.Warn("rebuilding the index from the log of the retired store")
 	if err = s.retired.MergeAll(ctx); isDiskFull(err) {
 		return nil // The owner continues with Retired().MergeNext.
 	}
@@ -124,6 +124,11 @@ func (s *Store) isOwn(content *block.Block) bool {
 }
 
 func (s *successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(content) }
+
+func (s *successor) HasReissuedOrphans() bool {
+	value, _ := s.GetSetting("reissued") // After a failure, the orphans may return as conflicts.
+	return value != nil
+}
 
 func (s *successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation

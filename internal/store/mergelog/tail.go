@@ -2,6 +2,7 @@ package mergelog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -103,20 +104,25 @@ func hasFlippedPrefixBit(tail []byte, offset int64) (isValid bool) {
 	return isValid
 }
 
-// InspectTail examines the records of the segment number beyond the length that its successor's header gives. isCut says that
-// a salvage may have excluded them after they had been durable. Otherwise a failed fsync or a crash has discarded
-// them, and they must stay invisible. validLength is the offset of the first discarded one, or math.MaxInt64 if none is known.
-func (f Files) InspectTail(number uint64) (validLength int64, isCut bool, err error) {
+// ReadValidLength returns the length that the header of its successor gives for the segment number, or math.MaxInt64 if none is known.
+func (f Files) ReadValidLength(number uint64) (validLength int64, err error) {
 	successor, _, err := f.open(FileID{Number: number + 1}.GetName())
 	if err == nil {
 		validLength, _, err = readSegmentHeader(successor)
 		_ = successor.Close() // It was only read.
 	}
 	if err != nil && !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
-		return 0, false, err
+		return 0, err
 	}
-	if validLength == 0 {
-		return math.MaxInt64, isDamage(err), nil
+	return cmp.Or(validLength, math.MaxInt64), nil
+}
+
+// InspectTail examines the records of the segment number beyond the length that its successor's header gives. isCut says that
+// a salvage may have excluded them after they had been durable. Otherwise a failed fsync or a crash has discarded
+// them, and they must stay invisible. validLength is the offset of the first discarded one, or math.MaxInt64 if none is known.
+func (f Files) InspectTail(number uint64) (validLength int64, isCut bool, err error) {
+	if validLength, err = f.ReadValidLength(number); validLength == math.MaxInt64 || err != nil {
+		return validLength, false, err
 	}
 	file, size, err := f.open(FileID{Number: number}.GetName())
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
@@ -22,6 +23,8 @@ const duplicateSuffix, validLengthSeparator = "+", "@"
 type logFile struct {
 	files mergelog.Files
 	name  string
+	// isReissued, unless it is nil, selects the blocks to omit.
+	isReissued func(*block.Block) bool
 	// isScanned says that the fields below are valid.
 	isScanned bool
 	// isSafe says that the successor, the journal or a peer has each readable block. isUnreadable says that a read has failed.
@@ -76,7 +79,10 @@ func (f *logFile) findValidLength() (validLength int64, err error) {
 	validLength = math.MaxInt64
 	if _, text, found := strings.Cut(f.name, validLengthSeparator); found {
 		_, _ = fmt.Sscanf(text, "%d", &validLength)
-	} else if number, isSegment := mergelog.ParseSegmentName(f.name); isSegment {
+	} else if number, isSegment := mergelog.ParseSegmentName(f.name); isSegment && f.files.FS.PathBase(f.files.Path) == layout.LogDirectoryName {
+		// This also excludes what an earlier release has cut off, and has then merged or reissued.
+		validLength, err = f.files.ReadValidLength(number)
+	} else if isSegment {
 		// With two segments of one number, the next header may be that of the other.
 		if isAmbiguous, _ := f.files.Contains(f.name + duplicateSuffix); !isAmbiguous {
 			validLength, _, err = f.files.InspectTail(number)
@@ -109,10 +115,15 @@ func (f *logFile) visitPacks(ctx context.Context, visit func(*mergelog.Pack) err
 			if record == nil || err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}
-			if record.Merged != nil {
-				if err := visit(record.Merged); err != nil {
-					return err
-				}
+			p := record.Merged
+			if p != nil && f.isReissued != nil {
+				p.Pack, err = p.Select(func(i int) bool { return !f.isReissued(&p.Blocks[i]) })
+			}
+			if p != nil && p.Pack != nil && err == nil {
+				err = visit(p)
+			}
+			if err != nil {
+				return err
 			}
 		}
 	})
@@ -120,7 +131,7 @@ func (f *logFile) visitPacks(ctx context.Context, visit func(*mergelog.Pack) err
 
 // merge durably merges the blocks that can merge, and records what remains.
 func (f *logFile) merge(ctx context.Context, successor Successor) error {
-	next, end := logFile{files: f.files, name: f.name, isScanned: true}, successor.LatestEnd()
+	next, end := logFile{files: f.files, name: f.name, isReissued: f.isReissued, isScanned: true}, successor.LatestEnd()
 	var isJournaled bool
 	if err := successor.RunDurably(func() error {
 		return next.visitPacks(ctx, func(p *mergelog.Pack) error {

@@ -72,6 +72,12 @@ func (r *Record) updateEntry(generation uint64, update func(*storeEntry)) error 
 // IsDamaged reports whether MarkDamaged has been called for generation, also in an earlier run.
 func (r *Record) IsDamaged(generation uint64) bool { return r.getEntry(generation).isDamaged }
 
+// MayReinstate reports whether the retired store of generation has holes, and has only failed to open, which a read error may have caused.
+func (r *Record) MayReinstate(generation uint64) bool {
+	entry := r.getEntry(generation)
+	return len(entry.heads) > 0 && !entry.isDamaged
+}
+
 // SaveHeads precedes the commit of holes with heads, and the removal of any block in them. It needs no free space.
 func (r *Record) SaveHeads(generation uint64, heads []block.Ref) error {
 	if r.updateEntry(generation, func(entry *storeEntry) { entry.heads, entry.hasHeads = heads, true }) == nil {

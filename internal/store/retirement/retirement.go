@@ -51,6 +51,8 @@ type Successor interface {
 	CarryJournal() error
 	// RecordLoss durably reports that a block which the retired store had merged is gone.
 	RecordLoss(carriedCount int) error
+	// HasReissuedOrphans reports whether an earlier release has written its own orphans again.
+	HasReissuedOrphans() bool
 	IsOwnWrite(content *block.Block) bool
 	AreMerged(refs []block.Ref) (bool, error)
 	// LatestEnd returns the length of the log.

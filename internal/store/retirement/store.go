@@ -61,8 +61,12 @@ func (r *retiredStore) listFiles() error {
 		} else if logEntry.MatchString(name) {
 			fileNames, listError := r.listDirectory(child)
 			err = errors.Join(err, listError)
-			for _, fileName := range fileNames {
-				r.files = append(r.files, &logFile{files: mergelog.Files{Directory: child}, name: fileName})
+			isReissued := makeReissueFilter(slices.DeleteFunc(slices.Clone(fileNames), func(name string) bool { return !isMarker(name) }))
+			if name == layout.OrphanDirectoryName && r.isLeftover && r.set.successor.HasReissuedOrphans() {
+				isReissued = r.set.successor.IsOwnWrite
+			}
+			for _, fileName := range slices.DeleteFunc(fileNames, isMarker) {
+				r.files = append(r.files, &logFile{files: mergelog.Files{Directory: child}, name: fileName, isReissued: isReissued})
 			}
 		}
 	}
@@ -184,6 +188,11 @@ func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirm
 		file.isSafe = file.isSafe || areConfirmed(file.tips)
 		isLogConfirmed = isLogConfirmed && file.isSafe
 	}
+	if r.isReinstatable() && len(confirmed) > 0 {
+		if r.set.record.MarkDamaged(r.generation) != nil {
+			_ = r.set.record.file.Remove() // It needs no free space.
+		}
+	}
 	// Only the index of this generation has an entry.
 	if entry := r.set.record.getEntry(r.generation); entry.hasHeads && !r.isLeftover && len(r.indexes) == 1 && !r.isIndexSafe {
 		r.isIndexSafe = areConfirmed(entry.heads) && isLogConfirmed && !r.hasUnlistedFiles
@@ -191,8 +200,16 @@ func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirm
 	return unconfirmed
 }
 
+// isReinstatable reports whether the next start may open this store again, which must then be complete.
+func (r *retiredStore) isReinstatable() bool {
+	return !r.isLeftover && r.set.successor.LatestEnd() == 0 && r.set.record.MayReinstate(r.generation)
+}
+
 // removeSafeLogFiles keeps what a start needs to repeat checkWhole and restoreStaged.
 func (r *retiredStore) removeSafeLogFiles() (err error) {
+	if r.isReinstatable() {
+		return nil
+	}
 	var lastPack *logFile
 	for _, file := range r.files {
 		if file.files == r.getLog() && !file.isSegment() {
@@ -219,6 +236,9 @@ func (r *retiredStore) removeSafeLogFiles() (err error) {
 
 // removeSafeFiles removes the indexes first, since their staged packs are valid only with the segments.
 func (r *retiredStore) removeSafeFiles() (err error) {
+	if r.isReinstatable() {
+		return nil
+	}
 	if r.set.isProvisional {
 		return r.removeSafeLogFiles()
 	}
