@@ -37,13 +37,6 @@ func (c *Claim) covers(earlier *Claim) bool {
 	return c.Dot != earlier.Dot && c.TimeLimit >= earlier.TimeLimit && (isNotOlder(c.Dot) || slices.ContainsFunc(c.Covered, isNotOlder))
 }
 
-// Includes reports whether c has claim, or one that replaces it.
-func (c Claims) Includes(claim Claim) bool {
-	return slices.ContainsFunc(c, func(other Claim) bool {
-		return other.Dot == claim.Dot && other.TimeLimit >= claim.TimeLimit || other.covers(&claim)
-	})
-}
-
 // ListDots returns the dot of each claim.
 func (c Claims) ListDots() (dots []block.Dot) {
 	for i := range c {

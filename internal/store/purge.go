@@ -100,14 +100,15 @@ func (s *Store) CoversDots(dots ...block.Dot) (bool, error) {
 }
 
 // SelectNewClaims returns those of a peer's claims that this store has not merged. Only they can remove a version here.
-// A count alone covers only a claim without a signature, since it may be that of a clone.
+// A count may be that of a clone, so it does not cover a signed claim that exceeds the own time limit. It covers any other,
+// or else a modified device could repeat an old claim to every node.
 func (s *Store) SelectNewClaims(claims purgeproof.Claims) (selected purgeproof.Claims, err error) {
 	for _, claim := range claims {
 		isCounted, err := s.CoversDots(claim.Dot)
 		if err != nil {
 			return nil, err
 		}
-		if !isCounted || len(claim.Signature) > 0 && !s.GetLatestView().Purges.Claims.Includes(claim) {
+		if !isCounted || len(claim.Signature) > 0 && claim.TimeLimit > s.GetLatestView().Purges.Claims.GetTimeLimit() {
 			selected = append(selected, claim)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/purgeproof"
+	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store/causal"
 )
 
@@ -51,5 +52,26 @@ func TestSnapshotRemovesAWinnerOnlyBelowTheTimeLimitOfANewClaim(t *testing.T) {
 				t.Errorf("%s, hasMarker = %t: the key has the versions %v, expected isRemoved = %t", name, hasMarker, live, test.isRemoved)
 			}
 		}
+	}
+}
+
+func TestReplacedClaimIsNotNew(t *testing.T) {
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	requireNoError(t, s.Write(&Write{Author: "founder", Now: time.UnixMilli(1)}))
+	var claims purgeproof.Claims
+	for index := range int64(3) {
+		s.reopen() // Each purge has another writer.
+		for _, isPurge := range []bool{false, true} {
+			operations := []Operation{{Key: []byte("key"), Deleted: true, Purged: isPurge}}
+			write := &Write{Author: "relay", Now: time.UnixMilli(10 * (index + 1)), Operations: operations}
+			if isPurge {
+				write.PurgeSigner = purgeprooftest.Signer{IsRelay: true}
+			}
+			requireNoError(t, s.Write(write))
+		}
+		claims = append(claims, s.View().Purges.Claims...)
+	}
+	if selected, err := s.SelectNewClaims(claims); err != nil || len(selected) > 0 || len(claims) != 3 {
+		t.Errorf("SelectNewClaims of %d claims = %v, %v, expected none of 3", len(claims), selected, err)
 	}
 }

@@ -53,6 +53,8 @@ type purger struct {
 	end     uint64
 	barrier time.Time
 	lastKey []byte
+	// scanStartedAt follows the waits for the barrier and for the verification.
+	scanStartedAt time.Time
 	// keyCount counts the purged keys that no log line has reported.
 	keyCount int
 	// The last complete round had purgedEnd, and the next one waits until restsUntil.
@@ -171,6 +173,9 @@ func (r *Replica) purgeTombstones(now time.Time, matureEnd uint64) (more bool, e
 	if !hasPassedBarrier || now.Before(p.barrier) || !r.hasVerifiedRelays(p.end) {
 		return false, nil
 	}
+	if p.lastKey == nil {
+		p.scanStartedAt = now
+	}
 	operations, lastKey, err := r.store.FindPurges(p.lastKey, p.end)
 	if err == nil && len(operations) > 0 {
 		err = r.store.Write(&store.Write{Author: r.config.Name, Now: now, Operations: operations, PurgeSigner: r.config.Signer})
@@ -186,7 +191,7 @@ func (r *Replica) purgeTombstones(now time.Time, matureEnd uint64) (more bool, e
 		}
 		p.keyCount = 0
 		p.purgedEnd, p.end = p.end, 0
-		p.restsUntil = now.Add(min(purgeRestFactor*(now.Sub(p.barrier)-announceInterval), maxRootDelay))
+		p.restsUntil = now.Add(min(purgeRestFactor*now.Sub(p.scanStartedAt), maxRootDelay))
 	}
 	return lastKey != nil, nil
 }
