@@ -167,6 +167,7 @@ func (s *Store) CarryOrphans(isAncestorLost bool) error {
 			return err
 		}
 	}
+	s.dotlessOrphanCount.Store(0)
 	// The truncation keeps a later rebuild from reporting the blocks again, so it must not depend on the staging area being readable.
 	truncate := func() error { return s.truncateOutbox(unmerged, firstCarried, generation) }
 	if err := s.giveUpBlocks(unmerged, originals, truncate); err != nil || loss.ReissuedCount == 0 {

@@ -60,3 +60,20 @@ func (s *Store) carryDotless(p *pack.Pack) (carriedCount int, err error) {
 	}
 	return s.carryUnmerged(carriers)
 }
+
+// countDotlessOrphans sets dotlessOrphanCount, since the outbox cannot count blocks without a dot. The next pass over the orphans reports a failed read.
+func (s *Store) countDotlessOrphans() {
+	if _, hasDotlessEntry := s.View().Replication.Outbox.Find(0); !hasDotlessEntry || !s.HasOrphans() {
+		return
+	}
+	isCounted := make(map[block.ID]bool)
+	_ = s.visitOwnOrphans(func(orphans *pack.Pack) error {
+		for i := range orphans.Blocks {
+			if content := &orphans.Blocks[i]; content.Dot.IsLegacy() && s.isOwn(content) {
+				isCounted[orphans.Hashes()[i].ID()] = true
+			}
+		}
+		return nil
+	})
+	s.dotlessOrphanCount.Store(uint64(len(isCounted)))
+}

@@ -83,6 +83,7 @@ func (s *Store) start(ctx context.Context) error {
 	if err := s.migrate(ctx); err != nil {
 		s.options.Logger.Error("cannot upgrade the data directory yet; free disk space", "error", err)
 	}
+	s.countDotlessOrphans()
 	// A measurement may remove cache files, which a caller of GetSpace must not wait for.
 	if s.allocateRebuildReserve(s.MeasureSpace()); !s.options.Manual {
 		s.startBackground()

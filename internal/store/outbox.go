@@ -45,7 +45,7 @@ func (s *Store) CountSalvagedWrites(replication *Replication) uint64 {
 	if !s.HasOrphans() {
 		return 0
 	}
-	return replication.CountUnconfirmed() - replication.CountUnreplicated()
+	return replication.CountUnconfirmed() - replication.CountUnreplicated() + s.dotlessOrphanCount.Load()
 }
 
 // isGivenUp reports whether the block with dot was carried or reported as destroyed, also if outbox has evicted its writer.

@@ -190,7 +190,9 @@ type Store struct {
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
-	isIndexSuspect atomic.Bool
+	// dotlessOrphanCount is the number of own orphans with the zero dot at the start, until they are carried.
+	dotlessOrphanCount atomic.Uint64
+	isIndexSuspect     atomic.Bool
 	// hasUnreadableOrphans says that a read of the orphan files has skipped a bad sector.
 	hasUnreadableOrphans atomic.Bool
 	// disposableNames has the arguments of OpenDisposableDirectory as its keys.
