@@ -1005,8 +1005,6 @@ components:
         damaged_blocks: {type: integer}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         history_incomplete: {type: boolean, description: There are such blocks. The state is complete nonetheless.}
-        inexact: {type: boolean, description: "Superseded versions may show as conflicts, after a fork or a forced upgrade."}
-        forked_writers: {type: integer, description: "How often a running node of the fleet was found to be cloned, or reverted with its memory."}
         behind_horizon: {type: boolean, deprecated: true, description: Always false.}
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
         awaited_devices: {type: array, items: {type: string}, description: "Those relays, and any tablet that the node waits for in the same way."}

@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Snapshots as a difference from a pinned view](snapshots.md)
 - [The state merge](state-merge.md)
 - [Exact state merges](exact-merges.md)
+- [State merges by name, and their verification](merge-by-name.md)
 - [Filling holes](filled-holes.md)
 - [Purges](purges.md)
 - [Purges need a relay's signature](purge-signatures.md)

@@ -97,3 +97,23 @@ func TestMergeKeepsTheVersionsOfABranchThatThePeerLacks(t *testing.T) {
 	long.pull(short)
 	requireEqualLines(t, tablet.name, tablet.listVersions(), long.listVersions())
 }
+
+// A repair installs a version, its block merges afterwards, and a write supersedes it before the next checkpoint.
+func TestBlockOfAnInstalledVersionLeavesNoStaleEntry(t *testing.T) {
+	t.Parallel()
+	long := openFounder(t, "long")
+	short := long.clone("short")
+	short.writeBlock(forkedWriter, 1, 1, "key", "short")
+	long.writeBlock(forkedWriter, 1, 2, "other", "long")
+	long.writeBlock(forkedWriter, 2, 3, "other", "long")
+	peer := short.copyPruned("peer")
+	peer.mergeState(long, true)
+	if long.verifyState(peer); !long.hasValue("short") {
+		t.Fatalf("the versions are %q, expected that of the short branch", long.listVersions())
+	}
+	long.pull(short)
+	long.writeBlock(otherWriter, 1, 4, "key", "later")
+	if long.pruneBelow(long.View().End); long.hasValue("short") {
+		t.Errorf("the versions are %q, expected only the later one of the key", long.listVersions())
+	}
+}

@@ -31,8 +31,14 @@ func (m *model) check(r *member) {
 	}
 	if r.merged = merged; isExact {
 		m.checkHeads(r, view)
-		requireEqualLines(m.t, r.name, r.listVersions(), formatVersions(m.listVersions(merged), func(v oracleVersion) bool { return v.isLive }))
-	} else if invented := subtract(r.listVersions(), formatVersions(m.listVersions(makeSet(m.blocks)), nil)); len(invented) > 0 {
+		actual, expected := r.listVersions(), formatVersions(m.listVersions(merged), func(v oracleVersion) bool { return v.isLive })
+		// A block may then supersede a version without descending from it. If it merges first, that version is live until a scan.
+		if m.hasFalseCounts() {
+			actual = subtract(actual, subtract(actual, expected))
+		}
+		requireEqualLines(m.t, r.name, actual, expected)
+	}
+	if invented := subtract(r.listVersions(), formatVersions(m.listVersions(makeSet(m.blocks)), nil)); len(invented) > 0 {
 		m.t.Fatalf("%s has the versions %q, which no block has written", r.name, invented)
 	}
 	pin, err := r.NewPin()
@@ -120,7 +126,12 @@ func (m *model) checkFinalState(shown []string) {
 	}
 	all, doubtful, purgeLimit := m.listVersions(makeSet(m.blocks)), m.findDoubtfulBlocks(), m.findPurgeLimit()
 	isSuperseded, superseded := make(map[versionID]bool), make(map[string][]block.Version)
+	// A replica that has skipped a doubtful write of a key may keep any earlier version of it.
+	lastDoubtful := make(map[string]uint64)
 	for _, v := range all {
+		if doubtful.contains(v.origin) {
+			lastDoubtful[v.key] = max(lastDoubtful[v.key], v.version.Time)
+		}
 		for _, version := range v.operation.Supersedes {
 			id := versionID{v.key, version}
 			if _, isListed := isSuperseded[id]; !isListed {
@@ -138,7 +149,8 @@ func (m *model) checkFinalState(shown []string) {
 		}
 		later := slices.DeleteFunc(slices.Clone(superseded[v.key]), func(other block.Version) bool { return other.Compare(v.version) <= 0 })
 		isBeyondNames := len(later) >= state.KeptNameCount && first.winners[v.key].Compare(v.version) > 0
-		if !m.hasInflation && !doubtful.contains(v.origin) || !isBeyondNames && v.version.Time > purgeLimit {
+		isDoubtful := m.hasInflation || doubtful.contains(v.origin) || isShown && lastDoubtful[v.key] > v.version.Time
+		if !isDoubtful || !isBeyondNames && v.version.Time > purgeLimit {
 			m.t.Fatalf("isLost = %t and isShown = %t for version %s, which has %d later superseded versions", isLost, isShown, v.format(), len(later))
 		}
 	}

@@ -19,16 +19,17 @@ type carriedVersion struct {
 }
 
 // addCarryOutcomes adds to record the outcome of each operation of its carriers, and of its originals that follow their carriers.
-// The caller holds commitMutex.
-func (s *Store) addCarryOutcomes(record *mergelog.Record) error {
+// So it does for the blocks with repeated dots, whose versions a state merge may have brought. The caller holds commitMutex.
+func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) error {
 	merged := record.Merged
 	origins, err := s.state.ReadCarriedOrigins()
+	origins, hasNewOrigin := origins.AddAll(repeated)
 	needsOutcomes := func(content block.Block) bool { return content.IsCarrier() || origins.Covers(content.Dot) }
 	if err != nil || !slices.ContainsFunc(merged.Blocks, needsOutcomes) {
 		return err
 	}
 	// pending has the versions that the earlier blocks of the record write or supersede.
-	pending, hasNewOrigin := make(map[carriedVersion]state.CarryOutcome), false
+	pending := make(map[carriedVersion]state.CarryOutcome)
 	for index := range merged.Blocks {
 		content, hash := &merged.Blocks[index], &merged.Hashes()[index]
 		isBlind := !needsOutcomes(*content) || defect.IsEnabled(defect.BlindCarrier)
@@ -174,4 +175,15 @@ func (s *Store) MayRepeatVersions(content *block.Block) bool { return s.state.Ma
 func (s *Store) ListNewOperations(source *LogPack, index int) (isNew func(operationIndex int) bool, err error) {
 	outcomes, err := s.state.ReadCarryOutcomes(&source.Blocks[index], source.First+uint64(index))
 	return func(operationIndex int) bool { return outcomes.Get(operationIndex) == state.OutcomeAdded }, err
+}
+
+// addCarriedOrigins makes the merge of the originals up to dots look up their versions.
+func (s *Store) addCarriedOrigins(dots []block.Dot) error {
+	return s.withCommitLock(func() error {
+		origins, err := s.state.ReadCarriedOrigins()
+		if origins, hasChanged := origins.AddAll(dots); hasChanged && err == nil {
+			return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{origins.MakeMutation()}}, nil)
+		}
+		return err
+	})
 }

@@ -107,10 +107,11 @@ func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 		if !record.IsLocal && source == nil {
 			record.HasSalvagedWrites = s.markUnlistedBlocks(record) || s.hasUnconfirmedWrite(record.Merged)
 		}
-		if err := s.countBlocks(record); err != nil {
-			return err
+		repeated, err := s.countBlocks(record)
+		if err == nil {
+			err = s.addCarryOutcomes(record, repeated)
 		}
-		if err := s.addCarryOutcomes(record); err != nil {
+		if err != nil {
 			return err
 		}
 	}

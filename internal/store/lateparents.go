@@ -51,7 +51,7 @@ func (s *Store) recordLateParents(view *View) error {
 	if err != nil || !found {
 		return err
 	}
-	parents, err := s.findLateParents(view, Range{First: first.End, End: view.End})
+	parents, err := s.findLateParents(Range{First: first.End, End: view.End})
 	if err == nil && len(parents) > 0 {
 		err = s.appendLateHole(parents)
 	}
@@ -95,7 +95,7 @@ func (s *Store) completeRepairHoles(view *View) (err error) {
 }
 
 // findLateParents returns the parents of the blocks at positions that are not stored.
-func (s *Store) findLateParents(view *View, positions Range) (parents []block.Link, err error) {
+func (s *Store) findLateParents(positions Range) (parents []block.Link, err error) {
 	readError := s.visitLogBackward(positions, mergelog.DecodeLinks, func(source *LogPack, index int) bool {
 		for _, parent := range source.Parents(index) {
 			link := source.GetLink(int(parent))

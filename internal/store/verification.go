@@ -14,7 +14,7 @@ type (
 	// RangeDigest covers a range of keys.
 	RangeDigest = state.RangeDigest
 	// StateDigest covers all keys.
-	StateDigest = state.StateDigest
+	StateDigest = state.Digest
 )
 
 // HashVersion returns what a live version of key adds to a digest.

@@ -80,20 +80,14 @@ func TestPrunedNodesAgreeWithoutAPeerThatStoresBothBranches(t *testing.T) {
 	long.pruneLog()
 	short.pruneLog()
 	ends := []*testEnd{network.connect(tablet, long), network.connect(tablet, short)}
-	countOpenings := func() (count int) {
-		for _, end := range ends {
-			count += end.countSent(&wire.SnapshotOpen{}) + end.peer.countSent(&wire.SnapshotOpen{})
-		}
-		return count
-	}
 	network.maintainFor(time.Minute)
 	for _, node := range []*testNode{long, short} {
 		node.requireStateOf(tablet, "shared", "short/0", "long/0", "above/0")
 	}
-	openCount := countOpenings()
+	openCount := countOpenings(ends...)
 	tablet.write("later", 3)
-	if network.maintainFor(time.Minute); countOpenings() != openCount || !long.hasKey("later/2") {
-		t.Errorf("the nodes have opened %d snapshots after they agreed, expected only blocks", countOpenings()-openCount)
+	if network.maintainFor(time.Minute); countOpenings(ends...) != openCount || !long.hasKey("later/2") {
+		t.Errorf("the nodes have opened %d snapshots after they agreed, expected only blocks", countOpenings(ends...)-openCount)
 	}
 }
 

@@ -19,7 +19,7 @@ func (n *testNode) purgeKey(key string) {
 
 // mergePurgedBranches reports whether the receiver has the writes of both branches of a fork after it has merged the sender's state.
 // Each has pruned one branch. distributePurge passes on the log of purger, which is concurrent with both.
-func mergePurgedBranches(t *testing.T, hasLongBranch bool, distributePurge func(purger, receiver, sender *testNode)) bool {
+func mergePurgedBranches(t *testing.T, hasLongBranch bool, tombstoneTime int64, distributePurge func(purger, receiver, sender *testNode)) bool {
 	network := newTestNetwork(t)
 	purger, receiver, sender := network.addNode("purger", true), network.addNode("receiver", false), network.addNode("sender", false)
 	long, short := sender, receiver
@@ -30,7 +30,11 @@ func mergePurgedBranches(t *testing.T, hasLongBranch bool, distributePurge func(
 	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "short")
 	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 3, "short")
 	sender.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "later")
-	purger.purgeKey("purged")
+	write := store.Write{Author: purger.name, Now: time.UnixMilli(tombstoneTime), Operations: []store.Operation{{Key: []byte("purged"), Deleted: true}}}
+	purge := write
+	purge.Operations, purge.PurgeSigner = []store.Operation{{Key: []byte("purged"), Deleted: true, Purged: true}}, purgeprooftest.Signer{IsRelay: true}
+	requireNoError(t, purger.store.Write(&write))
+	requireNoError(t, purger.store.Write(&purge))
 	distributePurge(purger, receiver, sender)
 	receiver.pruneLog()
 	sender.pruneLog()
@@ -45,7 +49,7 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	t.Parallel()
 	for name, takePurge := range map[string]func(receiver, purger *testNode){"block": (*testNode).copyLog, "state": (*testNode).takeStateOf} {
 		for _, hasLongBranch := range []bool{false, true} {
-			if !mergePurgedBranches(t, hasLongBranch, func(purger, receiver, sender *testNode) {
+			if !mergePurgedBranches(t, hasLongBranch, 100, func(purger, receiver, sender *testNode) {
 				takePurge(receiver, purger)
 				takePurge(sender, purger)
 			}) {
@@ -55,7 +59,7 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	}
 }
 
-// Both branches are later than the purged tombstone. TestKnownFaultCollectedPurgeHidesAnEarlierFork has an earlier one.
+// The prune collects the marker. Both branches follow the tombstone; TestKnownFaultCollectedPurgeHidesAnEarlierFork has an earlier write.
 func TestUnsharedPurgeHidesNoFork(t *testing.T) {
 	t.Parallel()
 	for name, distributePurge := range map[string]func(purger, receiver, sender *testNode){
@@ -63,7 +67,7 @@ func TestUnsharedPurgeHidesNoFork(t *testing.T) {
 		"sender":   func(purger, _, sender *testNode) { sender.copyLog(purger) },
 	} {
 		for _, hasLongBranch := range []bool{false, true} {
-			if !mergePurgedBranches(t, hasLongBranch, distributePurge) {
+			if !mergePurgedBranches(t, hasLongBranch, 1, distributePurge) {
 				t.Errorf("with a purge on the %s and hasLongBranch = %t, the receiver lacks a write", name, hasLongBranch)
 			}
 		}

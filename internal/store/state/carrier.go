@@ -81,7 +81,7 @@ func (d *DB) MayHaveOutcomes(content *block.Block) bool {
 // maxCarriedOrigins limits the size of the one index entry that has them all.
 const maxCarriedOrigins = 256
 
-// CarriedOrigins has, for each writer, the last dot of a block whose carrier has merged before it. The newest entry is last.
+// CarriedOrigins has, for each writer, the last dot of a block whose versions may have merged before it, in a carrier or a snapshot. The newest entry is last.
 // Only a block that they cover needs the lookups of a carrier. They are replaced, never modified.
 type CarriedOrigins []block.Dot
 
@@ -94,6 +94,16 @@ func (c CarriedOrigins) Covers(dot block.Dot) bool {
 func (c CarriedOrigins) Add(dot block.Dot) CarriedOrigins {
 	added := append(slices.DeleteFunc(slices.Clone(c), func(last block.Dot) bool { return last.Writer == dot.Writer }), dot)
 	return added[max(0, len(added)-maxCarriedOrigins):]
+}
+
+// AddAll returns origins that cover dots, and reports whether c does not.
+func (c CarriedOrigins) AddAll(dots []block.Dot) (_ CarriedOrigins, hasChanged bool) {
+	for _, dot := range slices.Backward(dots) {
+		if !c.Covers(dot) {
+			c, hasChanged = c.Add(dot), true
+		}
+	}
+	return c, hasChanged
 }
 
 // MakeMutation returns the mutation that stores c.

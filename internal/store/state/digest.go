@@ -18,7 +18,7 @@ import (
 const (
 	// rangesPerDigestStep bounds the time of one step of a scan.
 	rangesPerDigestStep = 128
-	// maxNamedVersions limits StateDigest.Named. A later scan finds the others.
+	// maxNamedVersions limits Digest.Named. A later scan finds the others.
 	maxNamedVersions = 4096
 )
 
@@ -35,8 +35,8 @@ func HashVersion(key []byte, version block.Version) uint64 {
 	return xxhash.Sum64(version.Append(append(buffer[:0], key...)))
 }
 
-// StateDigest is the result of a scan of all keys.
-type StateDigest struct {
+// Digest is the result of a scan of all keys.
+type Digest struct {
 	Sum uint64
 	// Named are live versions that have merged after their names, in ascending order. Sum omits them.
 	Named []KeyVersion
@@ -53,7 +53,7 @@ type digestScan struct {
 	mutex sync.Mutex
 	// ranges is only appended to.
 	ranges []RangeDigest
-	StateDigest
+	Digest
 	// pending are the ranges of the cache that follow those. It is nil before the first step, and empty after the last.
 	pending []pendingRange
 }
@@ -197,10 +197,10 @@ func (p *Pin) ReadRangeDigests(after []byte, maxCount int) ([]RangeDigest, error
 }
 
 // ComputeStateDigest does one step of the scan, and returns its result once isComplete.
-func (p *Pin) ComputeStateDigest() (digest StateDigest, isComplete bool, err error) {
+func (p *Pin) ComputeStateDigest() (digest Digest, isComplete bool, err error) {
 	d := &p.digests
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	_, err = p.advanceDigests()
-	return d.StateDigest, len(d.pending) == 0, err
+	return d.Digest, len(d.pending) == 0, err
 }

@@ -48,6 +48,8 @@ type Memtable struct {
 	logBytes, mutationBytes  int
 	// frontier is the encoded frontier after the last record, set by Freeze.
 	frontier []byte
+	// hasOutcomes says that mutations has a CarryOutcomes.
+	hasOutcomes bool
 }
 
 // NewMemtable returns an empty memtable for the records from firstSegment and log position base on.
@@ -128,7 +130,7 @@ func (m *Memtable) applyMutation(key string, value []byte) {
 		return
 	}
 	// An original that merges after its carrier has outcomes too.
-	m.state.hasCarrier = m.state.hasCarrier || strings.HasPrefix(key, keyspace.CarryOutcomes)
+	m.hasOutcomes = m.hasOutcomes || strings.HasPrefix(key, keyspace.CarryOutcomes)
 	count := len(m.mutations)
 	m.mutations[key] = value
 	// An overwritten value is freed, unless it is large and so also costs replay time.
@@ -158,13 +160,13 @@ func (m *Memtable) applyMerge(merged *mergelog.Pack, at mergelog.Location) {
 		}
 		var outcomes CarryOutcomes
 		if content.IsCarrier() {
-			m.origins[uint32(offset)], m.state.hasCarrier = content.Origin.Dot, true
+			m.origins[uint32(offset)] = content.Origin.Dot
 		}
-		if m.state.hasCarrier {
+		if m.hasOutcomes {
 			outcomes = m.mutations[MakeOutcomeKey(merged.First+uint64(i))]
 		}
 		for j := range content.Operations {
-			entry := memtableEntry{version: content.GetVersion(j, m.getHash(offset)), offset: uint32(offset), operation: uint16(j)}
+			entry := memtableEntry{version: content.GetVersion(j, m.getHash(offset)), offset: uint32(offset), operation: uint16(j), isRepeated: outcomes.Get(j) == OutcomeRepeated}
 			if isObsolete := outcomes.Get(j) == OutcomeObsolete; !isObsolete || len(content.Operations[j].Supersedes) > 0 {
 				m.state.apply(&content.Operations[j], keyHashes[j], entry, isObsolete, isRecent)
 			}

@@ -22,11 +22,9 @@ type stateTable struct {
 	// entryKeys has the key index of each entry.
 	entryKeys pagedList[uint32]
 	// deletionCount counts the tombstones that DB.Apply has not yet taken.
-	deletionCount int64
-	keyHashes     []uint64
-	isInChain     []bool
-	// hasCarrier says that a version may have several entries, here and in the index.
-	hasCarrier bool
+	deletionCount         int64
+	keyHashes             []uint64
+	isInChain, isRepeated []bool
 	// overwritten marks the keys that have no live version from before this memtable. It is a hint that replay does not restore.
 	overwritten []bool
 
@@ -49,6 +47,8 @@ type memtableEntry struct {
 	deleted, purged      bool
 	// removal marks a version from before this memtable that the block at offset superseded.
 	removal bool
+	// isRepeated says that the version was live already, so it may have another entry, here or in the index.
+	isRepeated bool
 }
 
 func (t *stateTable) getEntry(link uint32) *memtableEntry { return t.entries.getElement(link - 1) }
@@ -88,7 +88,8 @@ func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry mem
 	isInChain := t.supersede(chains, operation.Supersedes, entry.offset)
 	for i, version := range operation.Supersedes {
 		// A recent version that is not live was superseded by a concurrent write already.
-		if !isInChain[i] && (t.hasCarrier || !isRecent(version.HashPrefix)) {
+		// An obsolete operation adds no entry of its own, and the live chain of a key is never empty.
+		if isObsolete || !isInChain[i] && (t.isRepeated[i] || !isRecent(version.HashPrefix)) {
 			t.push(chains, memtableEntry{version: version, offset: entry.offset, removal: true})
 		}
 	}
@@ -110,14 +111,16 @@ func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
 	chains.live = uint32(t.entries.length)
 }
 
-// supersede reports, for each of the ascending versions, whether the live chain has an entry or a removal for it. With hasCarrier,
-// only a removal counts. The result is valid until the next call. It walks the chain once, since both it and versions grow with the lag of a hot key's writers.
+// supersede reports, for each of the ascending versions, whether the live chain has an entry or a removal for it. A repeated entry
+// sets isRepeated instead. The result is valid until the next call. It walks the chain once, since both it and versions grow with the lag of a hot key's writers.
 func (t *stateTable) supersede(chains *versionChains, versions []block.Version, offset uint32) []bool {
-	t.isInChain = append(t.isInChain[:0], make([]bool, len(versions))...)
+	t.isInChain, t.isRepeated = append(t.isInChain[:0], make([]bool, len(versions))...), append(t.isRepeated[:0], make([]bool, len(versions))...)
 	for link, remainingCount := &chains.live, len(versions); *link != 0 && remainingCount > 0; {
 		entry := t.getEntry(*link)
 		index, isListed := slices.BinarySearchFunc(versions, entry.version, block.Version.Compare)
-		if isListed && !t.isInChain[index] && (entry.removal || !t.hasCarrier) {
+		if isListed && entry.isRepeated {
+			t.isRepeated[index] = true
+		} else if isListed && !t.isInChain[index] {
 			t.isInChain[index], remainingCount = true, remainingCount-1
 		}
 		if isListed && !entry.removal {

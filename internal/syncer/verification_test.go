@@ -1,0 +1,93 @@
+package syncer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// The relay has pruned a longer branch of the cloned writer, so its count covers the tablet's write, with or without a descendant.
+func TestWriteThatACountCoversReachesAPrunedRelay(t *testing.T) {
+	t.Parallel()
+	for _, hasDescendant := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, tablet, other := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("other", false)
+		relay.writeBranch("long", 5)
+		other.copyLog(relay)
+		relay.pruneLog()
+		other.pruneLog()
+		if tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "covered"); hasDescendant {
+			tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 4, "descendant")
+		}
+		network.connect(tablet, relay)
+		network.connect(other, relay)
+		network.maintainUntil(backoff.ConvergenceTime, "every node has the covered write", func() bool { return relay.hasKey("covered") && other.hasKey("covered") })
+	}
+}
+
+// countOpenings returns the number of snapshots that either end of each connection has opened.
+func countOpenings(ends ...*testEnd) (count int) {
+	for _, end := range ends {
+		count += end.countSent(&wire.SnapshotOpen{}) + end.peer.countSent(&wire.SnapshotOpen{})
+	}
+	return count
+}
+
+// Equal state digests stand for a verification, also for the daily one.
+func TestIdleFleetOpensNoSnapshot(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	network.now = network.now.Add(verificationInterval - 30*time.Second)
+	relay := network.addNode("relay", true)
+	relay.write("key", 100)
+	var ends []*testEnd
+	for index := range 3 {
+		ends = append(ends, network.connect(network.addNode(fmt.Sprint("tablet", index), false), relay))
+	}
+	network.maintainFor(10 * time.Second)
+	announcementCount := ends[0].countSent(&wire.Announce{})
+	if network.maintainFor(time.Minute); countOpenings(ends...) > 0 || ends[0].countSent(&wire.Announce{}) > announcementCount {
+		t.Errorf("the idle fleet has opened %d snapshots and sent %d announcements, expected none",
+			countOpenings(ends...), ends[0].countSent(&wire.Announce{})-announcementCount)
+	}
+	if verification := ends[0].peer.node.GetVerification("relay"); verification.End != relay.store.View().End {
+		t.Errorf("GetVerification = %+v, expected the end %d", verification, relay.store.View().End)
+	}
+}
+
+// Under constant writes no state digest is announced. Each tablet verifies once when the day changes, and the relay not at all.
+func TestDailyVerificationRepairsAStateUnderConstantWrites(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	network.now = network.now.Add(verificationInterval - 20*time.Second)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeBranch("long", 5)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	record, err := tablet.store.ReadVerificationRecord()
+	requireNoError(t, err)
+	requireNoError(t, tablet.store.RecordVerification(record, network.now))
+	short := network.addNode("short", false)
+	short.writeBranch("short", 2)
+	relay.copyLog(short)
+	relay.write("above", 1)
+	network.maintainFor(time.Second) // The relay has no subscriber to tell of the repeated dots.
+	end := network.connect(tablet, relay)
+	writeFor := func(duration time.Duration) {
+		for range duration / time.Second {
+			relay.write("load", 1)
+			network.maintainFor(time.Second)
+		}
+	}
+	if writeFor(15 * time.Second); tablet.hasKey("short/0") || countOpenings(end) > 0 {
+		t.Fatal("the tablet has verified its state before the day has changed")
+	}
+	if writeFor(time.Minute); !tablet.hasKey("short/0") || end.countSent(&wire.SnapshotOpen{}) > 0 || countOpenings(end) > 3 {
+		t.Errorf("hasKey(short/0) = %t after %d snapshots, of which the relay has opened %d, expected true, at most 3 and 0",
+			tablet.hasKey("short/0"), countOpenings(end), end.countSent(&wire.SnapshotOpen{}))
+	}
+}
