@@ -39,6 +39,7 @@ wait_for_convergence([root, relay] + tablets)
 time.sleep(3)
 for tablet in tablets:
     set_sync_mode(tablet, "off")
+time.sleep(3)  # The other relay confirms the ends of the sessions, which makes the tablets no holders.
 wipe_node(relay)
 for tablet in [] if IS_CONTROL else tablets:
     tablet.call("PUT", f"/v1/kv/photo/{tablet.name}", os.urandom(400_000))
