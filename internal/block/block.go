@@ -103,7 +103,7 @@ func (b *Block) Validate() error {
 	case !b.Dot.IsValid():
 		return fmt.Errorf("block dot %s is invalid", b.Dot)
 	case b.IsCarrier() && !b.isValidCarrier():
-		return fmt.Errorf("carrier %s has no dot, no operation, a purge, or the invalid origin %s", b.Dot, b.Origin.Dot)
+		return fmt.Errorf("carrier %s has no dot, no operation, a purge, a superseded version at the maximum time, or the invalid origin %s", b.Dot, b.Origin.Dot)
 	case b.Time > MaxTime:
 		return fmt.Errorf("block time %d exceeds %d", b.Time, uint64(MaxTime))
 	case len(b.Author) > MaxAuthorBytes || !utf8.Valid(b.Author):

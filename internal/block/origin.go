@@ -40,13 +40,24 @@ func (b *Block) MakeCarrier(hash *Hash) *Block {
 	if len(carrier.Operations) == 0 {
 		return nil
 	}
+	for i := range carrier.Operations {
+		if operation := &carrier.Operations[i]; slices.ContainsFunc(operation.Supersedes, isAtMaxTime) {
+			operation.Supersedes = slices.DeleteFunc(slices.Clone(operation.Supersedes), isAtMaxTime)
+		}
+	}
 	if carrier.Origin == nil {
 		carrier.Origin = &Origin{hash.ID().HashPrefix(), b.Dot}
 	}
 	return carrier
 }
 
+// isAtMaxTime holds for the versions that no carrier supersedes. Neither a time nor a hash orders a carrier after one,
+// so two blocks could supersede each other, and leave their key without a version.
+func isAtMaxTime(version Version) bool { return version.Time == MaxTime }
+
 func (b *Block) isValidCarrier() bool {
 	return !b.Dot.IsLegacy() && b.Origin.Dot.IsValid() && len(b.Operations) > 0 &&
-		!slices.ContainsFunc(b.Operations, func(operation Operation) bool { return operation.Purged })
+		!slices.ContainsFunc(b.Operations, func(operation Operation) bool {
+			return operation.Purged || slices.ContainsFunc(operation.Supersedes, isAtMaxTime)
+		})
 }

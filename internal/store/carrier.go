@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -18,6 +19,14 @@ type carriedVersion struct {
 	version block.Version
 }
 
+// pendingVersions has the versions that the earlier blocks of a record write. Those that they supersede have no operation.
+type pendingVersions map[carriedVersion]pendingVersion
+
+type pendingVersion struct {
+	author    []byte
+	operation *block.Operation
+}
+
 // addCarryOutcomes adds to record the outcome of each operation of its carriers, and of its originals that follow their carriers.
 // So it does for the blocks with repeated dots, whose versions a state merge may have brought. The caller holds commitMutex.
 func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) error {
@@ -28,25 +37,32 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 	if err != nil || !slices.ContainsFunc(merged.Blocks, needsOutcomes) {
 		return err
 	}
-	// pending has the versions that the earlier blocks of the record write or supersede.
-	pending := make(map[carriedVersion]state.CarryOutcome)
+	if err := merged.DecodeValues(); err != nil {
+		return err
+	}
+	pending := make(pendingVersions)
 	for index := range merged.Blocks {
 		content, hash := &merged.Blocks[index], &merged.Hashes()[index]
 		isBlind := !needsOutcomes(*content) || defect.IsEnabled(defect.BlindCarrier)
 		var outcomes state.CarryOutcomes
 		for i, operation := range content.Operations {
 			written := carriedVersion{string(operation.Key), content.GetVersion(i, hash)}
-			outcome, isPending := pending[written]
-			if isBlind || operation.Purged {
-				outcome = state.OutcomeAdded
-			} else if !isPending {
-				if outcome, _, err = s.findCarryOutcome(content, hash, i); err != nil {
+			outcome := state.OutcomeAdded
+			if !isBlind && !operation.Purged {
+				var live []Entry
+				if outcome, live, err = s.findCarryOutcome(content, hash, i, pending); err != nil {
 					return err
 				}
+				// No feed, revert or digest would show that a peer's carrier has replaced the content of a live version.
+				if outcome == state.OutcomeRepeated && content.IsCarrier() && !record.IsLocal && s.hasOtherContent(content, i, live, pending) {
+					outcome = state.OutcomeObsolete
+				}
 			}
-			outcomes, pending[written] = append(outcomes, byte(outcome)), max(outcome, state.OutcomeRepeated)
+			if outcomes = append(outcomes, byte(outcome)); outcome != state.OutcomeObsolete {
+				pending[written] = pendingVersion{content.Author, &content.Operations[i]}
+			}
 			for _, version := range operation.Supersedes {
-				pending[carriedVersion{written.key, version}] = state.OutcomeObsolete
+				pending[carriedVersion{written.key, version}] = pendingVersion{}
 			}
 		}
 		record.Mutations = outcomes.AppendMutations(record.Mutations, content, merged.First+uint64(index))
@@ -66,23 +82,32 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 	return nil
 }
 
-// findCarryOutcome returns the outcome of operation index of content after the latest commit, and the live versions of its key.
-// A carrier needs no hash.
-func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int) (outcome state.CarryOutcome, live []Entry, err error) {
+// findCarryOutcome returns the outcome of operation index of content after the latest commit and pending, and the committed
+// live versions of its key. A carrier needs no hash.
+func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int, pending pendingVersions) (outcome state.CarryOutcome, live []Entry, err error) {
 	key, version := content.Operations[index].Key, content.GetVersion(index, hash)
-	// An original is obsolete by its name alone, since a count of its dot stands for another block.
-	var origin block.Dot
-	if content.IsCarrier() {
-		origin = content.Origin.Dot
-	}
 	if live, err = s.state.FindCommittedVersions(key); err != nil {
 		return 0, nil, err
 	}
-	if slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version }) {
+	isLive := func(version block.Version) bool {
+		if written, isPending := pending[carriedVersion{string(key), version}]; isPending {
+			return written.operation != nil
+		}
+		return slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version })
+	}
+	if isLive(version) {
 		return state.OutcomeRepeated, live, nil
 	}
+	// The count of the dot stands for another block if content is the original, or if the original would have removed a live version.
+	var origin block.Dot
+	if content.IsCarrier() && !slices.ContainsFunc(content.Operations[index].Supersedes, isLive) {
+		origin = content.Origin.Dot
+	}
 	// A version that a carrier has added and that is not live is superseded, also if its name is forgotten.
-	_, isSuperseded, err := s.state.FindCarrierPosition(key, version)
+	_, isSuperseded := pending[carriedVersion{string(key), version}]
+	if !isSuperseded {
+		_, isSuperseded, err = s.state.FindCarrierPosition(key, version)
+	}
 	if !isSuperseded && err == nil {
 		isSuperseded, err = s.IsSuperseded(key, version, origin)
 	}
@@ -92,10 +117,25 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 	return outcome, live, err
 }
 
+// hasOtherContent reports whether operation index of carrier differs from its version in pending or live. The carrier replaces an unreadable value.
+func (s *Store) hasOtherContent(carrier *block.Block, index int, live []Entry, pending pendingVersions) bool {
+	operation, version := &carrier.Operations[index], carrier.GetVersion(index, nil)
+	known, isPending := pending[carriedVersion{string(operation.Key), version}]
+	if !isPending {
+		entry := live[slices.IndexFunc(live, func(entry Entry) bool { return entry.Version == version })]
+		content, err := s.state.ReadContent(operation.Key, entry)
+		if err != nil {
+			return false
+		}
+		known = pendingVersion{content.Author, &block.Operation{Value: content.Value, Deleted: entry.Deleted}}
+	}
+	return known.operation.Deleted != operation.Deleted || !bytes.Equal(known.operation.Value, operation.Value) || !bytes.Equal(known.author, carrier.Author)
+}
+
 // changesState reports whether a merge of carrier would add or remove a version. The caller holds commitMutex.
 func (s *Store) changesState(carrier *block.Block) (bool, error) {
 	for i, operation := range carrier.Operations {
-		outcome, live, err := s.findCarryOutcome(carrier, nil, i)
+		outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil)
 		isSuperseded := func(entry Entry) bool { return slices.Contains(operation.Supersedes, entry.Version) }
 		if err != nil || outcome == state.OutcomeAdded || slices.ContainsFunc(live, isSuperseded) {
 			return err == nil, err
@@ -158,7 +198,7 @@ func (s *Store) ListUnknownOperations(content *block.Block, hash *block.Hash) (i
 	s.LockPositions()
 	defer s.UnlockPositions()
 	for i := range content.Operations {
-		outcome, _, err := s.findCarryOutcome(content, hash, i)
+		outcome, _, err := s.findCarryOutcome(content, hash, i, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -266,7 +266,11 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		}
 		copied, err := v.source.Index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, operation.Key, entry.Version))
 		if copied != nil && !bytes.Equal(copied, state.Content{Author: content.Author, Value: operation.Value}.AppendValue(nil)) {
-			return errors.New("the index has another value")
+			// The merge skips a carrier whose content differs from that of the live version.
+			outcomes, err := v.source.State.ReadCarryOutcomes(content, written.Position)
+			if err != nil || outcomes.Get(int(written.Operation)) != state.OutcomeObsolete {
+				return cmp.Or(err, errors.New("the index has another value"))
+			}
 		}
 		if err != nil {
 			return err

@@ -69,7 +69,8 @@ func (c *Cache) Append(merged *pack.Pack, first uint64) (skippedBytes int) {
 		for i := range written.Operations {
 			operation := &written.Operations[i]
 			c.markSuperseded(operation)
-			if !isCacheable(written.Author, operation.Value) {
+			// The merge may have skipped the operation of a carrier for a content that differs from that of its version.
+			if written.IsCarrier() || !isCacheable(written.Author, operation.Value) {
 				skippedBytes += len(operation.Value)
 				continue
 			}
