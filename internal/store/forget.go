@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -11,6 +12,9 @@ import (
 
 // ForgetStepKeys is the number of keys that one call of ForgetSuperseded visits.
 const ForgetStepKeys = 128 << 10
+
+// freeBytesPerRemoval ends a call of ForgetSuperseded early on a low disk, since a removal takes space until a compaction.
+const freeBytesPerRemoval = 256
 
 // ForgetSuperseded visits the next keys after startAfter. It removes their void markers, all but their newest names, and every
 // name of a key that then has no entry. lastKey is nil after the last key. The caller runs it on the goroutine that commits installations.
@@ -24,8 +28,12 @@ func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) 
 	defer writer.Run.Discard()
 	reader.scanner.IncludeMarkers(0)
 	changeCount, namedKey := 0, reader.names.FindKeyAfter(startAfter)
+	maxChangeCount := math.MaxInt
+	if space := s.MeasureSpace(); space.GetLevel() >= SpaceLow {
+		maxChangeCount = 1 + int(space.AvailableBytes/freeBytesPerRemoval)
+	}
 	key, entries, err := reader.scanner.Next()
-	for keyCount := 0; keyCount < ForgetStepKeys && err == nil && (key != nil || namedKey != nil); keyCount++ {
+	for keyCount := 0; keyCount < ForgetStepKeys && changeCount < maxChangeCount && err == nil && (key != nil || namedKey != nil); keyCount++ {
 		var kept []Entry
 		hasEntries := key != nil && (namedKey == nil || bytes.Compare(key, namedKey) <= 0)
 		if lastKey = append(lastKey[:0], namedKey...); hasEntries {

@@ -1,13 +1,23 @@
 package syncer
 
-import "github.com/norvane/dagkv/internal/store"
+import (
+	"cmp"
+	"time"
 
-// keysPerPrunedBlock bounds the work of forgetting: a scan of all keys follows the pruning of one block per so many keys.
-const keysPerPrunedBlock = 4
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// keysPerPrunedBlock bounds the work of forgetting: a scan of all keys follows the pruning of one block per so many keys.
+	keysPerPrunedBlock = 4
+	// maxForgetInterval applies after any pruning, since one block may supersede thousands of versions, and a low disk prunes too often to count blocks.
+	maxForgetInterval = time.Hour
+)
 
 // forgetter removes the void markers of purges and the older names of each key. It belongs to the caller of Maintain.
 type forgetter struct {
-	// The last scan began when the log was pruned up to prunedEnd and its markers were collected up to collectedEnd.
+	// The last scan began at startedAt, when the log was pruned up to prunedEnd and its markers were collected up to collectedEnd.
+	startedAt               time.Time
 	prunedEnd, collectedEnd uint64
 	// stepCount counts its steps. It has passed the keys up to lastKey, which is nil once it has ended.
 	stepCount uint64
@@ -15,20 +25,24 @@ type forgetter struct {
 }
 
 // forgetSuperseded does one step of a scan, if one is due, and reports whether there is more.
-func (r *Replica) forgetSuperseded() (more bool) {
+func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 	f, view := &r.forgetter, r.store.View()
 	if r.State() != StateReady || r.store.HasDamagedIndex() {
 		return false
 	}
 	next := *f
 	if f.lastKey == nil {
-		// A low disk prunes often, and has no room for the removals.
-		hasPruned := view.GetPrunedEnd() > f.prunedEnd+(max(1, f.stepCount)-1)*store.ForgetStepKeys/keysPerPrunedBlock &&
-			r.store.GetSpace().GetLevel() < store.SpaceLow
-		if !hasPruned && view.Purges.CollectedEnd == f.collectedEnd {
+		level := r.store.GetSpace().GetLevel()
+		isOverdue := view.GetPrunedEnd() > f.prunedEnd && now.Sub(cmp.Or(f.startedAt, r.startedAt)).Abs() >= maxForgetInterval && level < store.SpaceExhausted
+		hasPruned := view.GetPrunedEnd() > f.prunedEnd+(max(1, f.stepCount)-1)*store.ForgetStepKeys/keysPerPrunedBlock && level < store.SpaceLow
+		if !hasPruned && !isOverdue && view.Purges.CollectedEnd == f.collectedEnd {
 			return false
 		}
-		next = forgetter{prunedEnd: view.GetPrunedEnd(), collectedEnd: view.Purges.CollectedEnd}
+		next = forgetter{startedAt: now, prunedEnd: view.GetPrunedEnd(), collectedEnd: view.Purges.CollectedEnd}
+	}
+	// The removals of the last step need a compaction first.
+	if f.lastKey != nil && r.store.GetSpace().GetLevel() >= store.SpaceExhausted {
+		return false
 	}
 	var err error
 	if next.lastKey, err = r.store.ForgetSuperseded(f.lastKey); err != nil {

@@ -38,7 +38,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	}
 	hasSpaceWork := r.maintainSpace(ctx, now)
 	hasDiskWork = r.maintainPurges(now) || hasDiskWork
-	hasDiskWork = r.forgetSuperseded() || hasDiskWork
+	hasDiskWork = r.forgetSuperseded(now) || hasDiskWork
 	return r.maintainStateDigest(now) || hasSpaceWork || hasDiskWork
 }
 
