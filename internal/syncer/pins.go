@@ -22,6 +22,8 @@ const (
 	relayPinIdleTimeout, tabletPinIdleTimeout = 15 * time.Minute, 2 * time.Minute
 	// maxSharedPinLag is how many blocks a view may be behind and still serve a new download.
 	maxSharedPinLag = 32 << 10
+	// maxVerificationPinAge is how old a view that is behind may be and still serve a new verification, which may concern a later write.
+	maxVerificationPinAge = 10 * time.Second
 )
 
 var (
@@ -33,8 +35,9 @@ var (
 type pinnedView struct {
 	*store.Pin
 	// digest is that of its target.
-	digest block.ID
-	cache  *snapshot.Cache
+	digest    block.ID
+	cache     *snapshot.Cache
+	createdAt time.Time
 	// isEvicted says that a newer view has replaced this one. Its users are refused their next chunk, and continue with another view.
 	isEvicted atomic.Bool
 	// snapshotServer.mutex guards these.
@@ -71,12 +74,12 @@ func (v *pinnedView) isUsable() bool {
 }
 
 // acquirePin returns a view for request. The caller passes it to releasePin.
-func (r *Replica) acquirePin(request *wire.SnapshotOpen) (view *pinnedView, err error) {
+func (r *Replica) acquirePin(now time.Time, request *wire.SnapshotOpen) (view *pinnedView, err error) {
 	r.snapshotServer.mutex.Lock()
 	defer r.snapshotServer.mutex.Unlock()
-	view, isSuitable := r.findPin(request)
+	view, isSuitable := r.findPin(now, request)
 	if !isSuitable {
-		if added, err := r.addPin(request); err == nil {
+		if added, err := r.addPin(now, request); err == nil {
 			view = added
 		} else if view == nil || request.MaxBytes > 0 {
 			return nil, err
@@ -100,7 +103,7 @@ func (r *Replica) markPinUnreadable(view *pinnedView) {
 }
 
 // findPin returns the request's own view, or else the newest, or nil. isSuitable is false if a new one would be better.
-func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
+func (r *Replica) findPin(now time.Time, request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
 	current := r.store.View()
 	for _, view := range r.snapshotServer.pins {
 		if !view.isUsable() {
@@ -118,7 +121,8 @@ func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuit
 		return found, found != nil && found.View.SnapshotCount == current.SnapshotCount
 	}
 	if request.IsVerification {
-		return found, found.View.IrregularCount == current.IrregularCount && current.End-found.View.End <= maxVerificationLag && found.containsAll(request.Heads)
+		isRecent := current.End-found.View.End <= maxVerificationLag && now.Sub(found.createdAt).Abs() <= maxVerificationPinAge
+		return found, isRecent && found.View.IrregularCount == current.IrregularCount && found.containsAll(request.Heads)
 	}
 	// A shared view must cover every hole, and nearly all that the receiver lacks.
 	end, count := found.View.End, found.View.BlockCount
@@ -135,7 +139,7 @@ func (r *Replica) isPinOutdated(view *pinnedView, request *wire.SnapshotOpen) bo
 
 // addPin closes the oldest unused view at the limit. If all are in use and the newest is outdated, it evicts the oldest,
 // which exceeds the limit by one until its users have released it.
-func (r *Replica) addPin(request *wire.SnapshotOpen) (*pinnedView, error) {
+func (r *Replica) addPin(now time.Time, request *wire.SnapshotOpen) (*pinnedView, error) {
 	server, maxPins := &r.snapshotServer, maxTabletPins
 	if r.config.IsRelay {
 		maxPins = maxRelayPins
@@ -160,7 +164,7 @@ func (r *Replica) addPin(request *wire.SnapshotOpen) (*pinnedView, error) {
 	}
 	server.pinCount++
 	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getCacheDirectory(), fmt.Sprint(server.pinCount)), pack.TargetBytes)
-	view := &pinnedView{Pin: pin, digest: snapshot.NewTarget(pin.View).Digest, cache: cache}
+	view := &pinnedView{Pin: pin, digest: snapshot.NewTarget(pin.View).Digest, cache: cache, createdAt: now}
 	server.pins = append(server.pins, view)
 	return view, nil
 }

@@ -91,7 +91,7 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 	case *wire.SnapshotOpen:
 		s.closeSnapshot(now)
 		if err = s.replica.store.CheckStateIsMigrated(); err == nil {
-			err = s.startTarget(request)
+			err = s.startTarget(now, request)
 		}
 	case *wire.SnapshotRequest:
 		if err = s.replica.store.CheckStateIsMigrated(); err == nil {
@@ -123,7 +123,7 @@ func (r *Replica) checkStateIsServable() error {
 	return nil
 }
 
-func (s *Session) startTarget(request *wire.SnapshotOpen) error {
+func (s *Session) startTarget(now time.Time, request *wire.SnapshotOpen) error {
 	r := s.replica
 	if err := r.checkStateIsServable(); err != nil {
 		return err
@@ -134,7 +134,7 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	if request.MaxBytes > 0 && !snapshot.Fits(r.store, request.End, request.MaxBytes) {
 		return fmt.Errorf("the snapshot is estimated to exceed the %d bytes that fit on the peer's disk", request.MaxBytes)
 	}
-	view, err := r.acquirePin(request)
+	view, err := r.acquirePin(now, request)
 	if err != nil {
 		return err
 	}
