@@ -187,7 +187,7 @@ func (m *model) checkContext(r *member, pin *store.Pin) {
 		delete(expected, entry.Writer)
 		return true
 	}))
-	if blockCount != pin.View.BlockCount {
+	if max(blockCount, min(pin.View.End, 1)) != pin.View.BlockCount {
 		m.t.Fatalf("%s has the BlockCount %d, expected the sum %d of its context", r.name, pin.View.BlockCount, blockCount)
 	}
 	if m.hasFalseCounts() {

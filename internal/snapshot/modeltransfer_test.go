@@ -179,15 +179,16 @@ func (m *model) runConnection(r *member, c *connection) error {
 		err = c.runSteps()
 	}
 	isVerified := c.download.IsVerified()
-	if err == nil {
+	switch {
+	case err == nil:
 		r.installing = target
 		var result store.InstallResult
 		if result, err = c.download.Install(context.Background()); !m.hasFalseCounts() && (result.HasRepaired || result.PeerDiffers || result.HasSkippedVersion) {
 			m.t.Fatalf("Install of %s = %+v, expected no difference without a fault", r.name, result)
 		}
-	} else if errors.Is(err, errUnchanged) {
+	case errors.Is(err, errUnchanged):
 		err = nil
-	} else if m.random.IntN(4) > 0 {
+	case m.random.IntN(4) > 0:
 		err = errors.Join(err, c.download.Save())
 	}
 	m.logf("the connection ends with: %v", err)

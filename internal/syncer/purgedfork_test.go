@@ -151,7 +151,7 @@ func TestPurgedTombstoneIsRemovedByAStateMerge(t *testing.T) {
 		holder.writeForeign("later")
 		holder.pruneLog()
 		operations := []store.Operation{{Key: []byte("purged"), Deleted: true, Purged: true}}
-		requireNoError(t, purger.store.Write(&store.Write{Author: purger.name, Now: time.UnixMilli(101), Operations: operations}))
+		requireNoError(t, purger.store.Write(&store.Write{Author: purger.name, Now: time.UnixMilli(101), Operations: operations, PurgeSigner: purgeprooftest.Signer{IsRelay: true}}))
 		purger.pruneLog()
 		network.maintainUntil(time.Minute, "the purger collects the marker", func() bool { return purger.store.View().Purges.CollectedEnd > 0 })
 		receiver, sender := holder, purger

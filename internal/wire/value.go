@@ -101,8 +101,6 @@ type dotValue struct {
 	target *block.Dot
 }
 
-func makeDot(target *block.Dot) value { return dotValue{target: target} }
-
 func (v dotValue) isZero() bool                       { return false }
 func (v dotValue) appendContent(buffer []byte) []byte { return v.target.Append(buffer) }
 func (v dotValue) describe(IDNamer) string            { return v.target.String() }
