@@ -73,7 +73,7 @@ func (s *Store) migrate(ctx context.Context) error {
 func (s *Store) newMigration() *migration.Migration {
 	return &migration.Migration{
 		Store: migratedStore{s}, Index: s.index, State: s.state, Directory: layout.Directory{FS: s.retryFS, Path: s.options.Directory},
-		Author: s.options.Author, IsRelay: s.options.IsRelay,
+		Author: s.options.Author, IsRelay: s.options.IsRelay, IsSuccessor: s.generation > 0,
 	}
 }
 

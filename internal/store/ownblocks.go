@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/retirement"
 )
 
 // A local write is synced to the log and then to the journal, and each is completed from the other.
@@ -29,6 +30,10 @@ type ownBlocks struct {
 	unmergedCount atomic.Uint64
 	// hasDotlessWrites says that View.earlierWrites starts with a block that the journal cannot number.
 	hasDotlessWrites atomic.Bool
+	// dotlessCount is the result of recordUnmergedDotless, whose caller owns unmergedDotless. retired is set once the store has started.
+	dotlessCount    atomic.Uint64
+	unmergedDotless map[block.ID]bool
+	retired         atomic.Pointer[retirement.Set]
 	// refillMutex guards the rest. unreadable are the missing blocks that the last refillJournal has not found in the log.
 	refillMutex      sync.Mutex
 	unreadable       []journal.Span
@@ -57,6 +62,7 @@ func (d *dataDirectory) closeJournal() {
 // completeJournal runs in a start. It enters the local blocks that only the log has, and merges those that only the journal has.
 // No failed write stops the start: maintenance repeats the first, and HasUnmergedWrites reports the second.
 func (s *Store) completeJournal() {
+	s.loadUnmergedDotless()
 	if last := s.frontier.Local.Last; !last.Dot.IsLegacy() {
 		s.journal.Extend(last)
 	}

@@ -34,6 +34,9 @@ func (r *Replication) CountPositions() (count uint64) {
 // makeReplication does no I/O.
 func (s *Store) makeReplication(view *View) Replication {
 	r := s.locateUnreplicated(view)
+	if count, retired := s.own.dotlessCount.Load(), s.own.retired.Load(); count > 0 && retired != nil && retired.IsUncarried() {
+		r.UnreplicatedCount, r.UnrelayedCount, r.UnmergedCount = r.UnreplicatedCount+count, r.UnrelayedCount+count, r.UnmergedCount+count
+	}
 	if len(view.earlierWrites) > 0 && (r.UnreplicatedCount > 0 || s.own.hasDotlessWrites.Load()) {
 		// The migration may need a prune, and has yet to carry the writes without a dot.
 		r.Unreplicated, r.ReplicatedEnd = slices.Concat(view.earlierWrites, r.Unreplicated), view.earlierWrites[0].First
@@ -91,11 +94,12 @@ func (s *Store) dropConfirmedSpans() {
 func (s *Store) publishReplication() {
 	s.publishMutex.Lock()
 	defer s.publishMutex.Unlock()
-	current, progress := s.View(), s.journal.GetProgress()
-	if len(current.earlierWrites) == 0 && current.Replication.Progress == *progress && current.Replication.UnmergedCount == min(s.own.unmergedCount.Load(), progress.UnreplicatedCount) {
+	current := s.View()
+	replication := s.makeReplication(current)
+	if replication.Progress == current.Replication.Progress && replication.UnmergedCount == current.Replication.UnmergedCount {
 		return
 	}
-	if progress.PeerNumber < current.Replication.PeerNumber {
+	if replication.PeerNumber < current.Replication.PeerNumber {
 		s.background.requestMaintenance() // The journal needs those blocks again.
 	}
 	next := *current

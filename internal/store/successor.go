@@ -118,6 +118,9 @@ func (s successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.Bl
 		}
 		return err
 	})
+	if err == nil {
+		_ = s.recordUnmergedDotless(p, statuses) // A full disk must not stop the merge.
+	}
 	return statuses, err
 }
 

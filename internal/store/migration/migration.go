@@ -53,6 +53,8 @@ type Migration struct {
 	Author string
 	// IsRelay says that the device's own writes are on a relay, so that they only need to reach any peer.
 	IsRelay bool
+	// IsSuccessor says that the store has replaced the damaged one of the earlier format, whose confirmations of format 1 are lost.
+	IsSuccessor bool
 
 	// step counts the finished steps. cursor is the log position from which the next one continues.
 	step, cursor uint64
