@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/retirement"
 )
 
 // A block of format 1 has the zero dot, which no context counts. A store without a hole knows all its blocks by hash, and merges such
@@ -59,4 +61,32 @@ func (s *Store) carryDotless(p *pack.Pack) (carriedCount int, err error) {
 		return 0, err
 	}
 	return s.carryUnmerged(carriers)
+}
+
+// unmergedDotlessSetting has the highest count of recordUnmergedDotless.
+const unmergedDotlessSetting = "unmerged-dotless"
+
+// recordUnmergedDotless counts the local writes without a dot in p, a retired pack with statuses, that cannot merge. The journal cannot number them.
+func (s *Store) recordUnmergedDotless(p *pack.Pack, statuses []retirement.BlockStatus) error {
+	for i, status := range statuses {
+		if status == retirement.StatusUnmerged && p.Blocks[i].Dot.IsLegacy() && s.isOwn(&p.Blocks[i]) {
+			if s.own.unmergedDotless == nil {
+				s.own.unmergedDotless = make(map[block.ID]bool)
+			}
+			s.own.unmergedDotless[p.Hashes()[i].ID()] = true
+		}
+	}
+	count := uint64(len(s.own.unmergedDotless))
+	if count <= s.own.dotlessCount.Load() {
+		return nil
+	}
+	s.own.dotlessCount.Store(count)
+	return s.PutSettings(Setting{unmergedDotlessSetting, codec.AppendUints(nil, count)})
+}
+
+// loadUnmergedDotless follows openRetired. The count lasts until the retired stores are carried.
+func (s *Store) loadUnmergedDotless() {
+	value, _ := s.GetSetting(unmergedDotlessSetting) // The next merge of the retired stores counts again.
+	s.own.dotlessCount.Store(max(s.own.dotlessCount.Load(), codec.NewReader(value).Uint()))
+	s.own.retired.Store(s.retired)
 }

@@ -104,10 +104,11 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 // commitMerge is commit for a record that may merge blocks.
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
-		if err := s.countBlocks(record); err != nil {
-			return err
+		repeated, err := s.countBlocks(record)
+		if err == nil {
+			err = s.addCarryOutcomes(record, repeated)
 		}
-		if err := s.addCarryOutcomes(record); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -162,6 +162,9 @@ func (s *successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.B
 		}
 		return err
 	})
+	if err == nil {
+		_ = s.recordUnmergedDotless(p, statuses) // A full disk must not stop the merge.
+	}
 	return statuses, err
 }
 

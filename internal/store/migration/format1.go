@@ -77,6 +77,9 @@ func (m *Migration) carryUnconfirmedWrites(ctx context.Context) error {
 	if m.IsRelay {
 		positions.First = earlier.PeerEnd
 	}
+	if m.IsSuccessor {
+		positions = mergelog.Range{End: f.End}
+	}
 	positions.First = max(positions.First, m.cursor)
 	return m.visitPacks(ctx, positions, mergelog.DecodeKeys, func(source *mergelog.Pack, visited mergelog.Range) error {
 		carriers, err := source.ListCarriers(func(index int) bool {
