@@ -12,10 +12,10 @@ from failing_disk import *
 
 def add_bad_sectors(marker: bytes) -> None:
     locations = []
-    for path in glob.glob(f"{tablet.data_directory}/log/*"):
+    for path in list_block_files(tablet):
         with open(path, "rb") as file:
             locations += [(path, match.start()) for match in re.finditer(re.escape(marker), file.read())]
-    require(len(locations) == 2, f"set-up: the log has {len(locations)} instances of the write, expected 2")
+    require(len(locations) == 4, f"set-up: the log and the journal have {len(locations)} instances of the write, expected 4")
     for path, offset in locations:
         disk.add_bad_sector(path, offset)
 
