@@ -129,6 +129,7 @@ func Open(options Options) (*Node, error) {
 	storeOptions := store.Options{Directory: options.DataDirectory, Author: credentials.Name, Logger: n.logger}
 	if credentials.Role == identity.RoleRelay {
 		storeOptions.CacheBytes, storeOptions.LiveCacheBytes = relayCacheBytes, relayCacheBytes
+		storeOptions.IsRelay = true
 	}
 	replicaStore, err := store.Open(storeOptions)
 	if err != nil {

@@ -35,8 +35,8 @@ func TestKnownFaultCopyAfterTheLastWatermarkIsNotDetected(t *testing.T) {
 func TestKnownFaultDamagedNodeWithoutAPeerRefusesBackups(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	value := makeRandomBytes(7, 1000)
-	putValue(t, relay, "photo", string(value))
+	tablet, value := fleet.openReady("tablet", identity.RoleTablet, relay), makeRandomBytes(7, 1000)
+	requireNoError(t, errors.Join(relay.WaitForBlock(newTestContext(t), putValue(t, tablet, "photo", string(value)).Block), tablet.Close()))
 	fleet.damageLog("relay", value[100:], 10)
 	err := relay.Backup(t.Context(), io.Discard)
 	if !errors.Is(err, dagkv.ErrDamaged) {

@@ -36,7 +36,7 @@ for path in glob.glob(f"{tablet.data_directory}/index/CATALOG*"):
     with open(path, "r+b") as catalog:
         os.pwrite(catalog.fileno(), bytes([catalog.read()[20] ^ 1]), 20)
 relay.start(), tablet.start()
-require(has_retired_index(tablet), "set-up: the tablet has retained no index")
+require("rebuilding the index" in read_log(tablet), "set-up: the tablet has not retired its store")
 if poll_until(lambda: has_converged([relay, tablet]), 15) is None:
     relay.call("POST", "/v1/force-ready")
 export = subprocess.run([BINARY, "export", "--data", tablet.data_directory, "--staged"], env=ENVIRONMENT, capture_output=True)

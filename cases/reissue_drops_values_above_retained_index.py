@@ -39,7 +39,7 @@ for path in glob.glob(f"{tablet.data_directory}/index/CATALOG*"):
         os.pwrite(catalog.fileno(), bytes([catalog.read()[20] ^ 1]), 20)
 relay.start(), tablet.start()
 require(poll_until(lambda: has_converged([relay, tablet]), 90) is not None, f"set-up: the tablet has not caught up: {describe_node(tablet)}")
-require(has_retired_index(tablet), "set-up: the tablet has retained no index")
+require("rebuilding the index" in read_log(tablet), "set-up: the tablet has not retired its store")
 time.sleep(3)  # The next pass over the orphans stages the last 4 MiB of the log again.
 log_message(describe_node(tablet))
 relay.call("POST", "/v1/import", run_cli("export", "--data", tablet.data_directory, "--staged").encode())

@@ -30,7 +30,7 @@ for node in site.relays:
 for node in site.nodes:
     node.start()
 wait_for_convergence(site.nodes)
-require(has_retired_index(tablet), "set-up: the tablet has retained no index")
+require("rebuilding the index" in read_log(tablet), "set-up: the tablet has not retired its store")
 require(tablet.get("order/1") == (200, "open"), "set-up: the tablet has not merged order/1 again")
 relay.delete("order/1")
 wait_for_convergence(site.nodes)

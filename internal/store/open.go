@@ -63,7 +63,7 @@ func Open(options Options) (_ *Store, err error) {
 	if links, err := recovery.FindReplaceable(d.directory, layout.BackupDirectoryName); err == nil {
 		_ = links.Current.RemoveAll() // The links of an interrupted backup only take space.
 	}
-	return d.openStore(context.Background())
+	return d.openStore(context.Background(), true)
 }
 
 func (d *dataDirectory) getRetryingDirectory() layout.Directory {
@@ -73,8 +73,8 @@ func (d *dataDirectory) getRetryingDirectory() layout.Directory {
 // WrapFS returns fileSystem, which is on the store's disk, with reads that fail with fileutil.ErrReadOutage while that disk fails every read.
 func (s *Store) WrapFS(fileSystem vfs.FS) vfs.FS { return s.retryFS.Wrap(fileSystem) }
 
-// openStore opens the current store, or else its successor.
-func (d *dataDirectory) openStore(ctx context.Context) (s *Store, err error) {
+// openStore opens the current store, or else its successor. With mayReinstate it may return to the predecessor.
+func (d *dataDirectory) openStore(ctx context.Context, mayReinstate bool) (s *Store, err error) {
 	// A start retires the store after a failed read, so it first waits for the disk.
 	if !d.options.Manual {
 		defer d.retryFS.EnableDelays(ctx)()
@@ -101,11 +101,11 @@ func (d *dataDirectory) openStore(ctx context.Context) (s *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if !needsSuccessor && s.canReinstatePredecessor() {
+	if mayReinstate && !needsSuccessor && s.canReinstatePredecessor() {
 		if err := errors.Join(s.closeFiles(), s.storeDirectory.RemoveAll(), d.directory.Sync()); err != nil {
 			return nil, fmt.Errorf("remove the empty store in %s: %w", s.storeDirectory.Path, err)
 		}
-		return d.openStore(ctx)
+		return d.openStore(ctx, false)
 	}
 	if err := s.migrate(ctx); err != nil {
 		s.options.Logger.Error("cannot upgrade the data directory yet; free disk space", "error", err)

@@ -30,6 +30,8 @@ type storeEntry struct {
 	hasHeads bool
 	// isDamaged says that a run has found damage in the index, and could not retire the store.
 	isDamaged bool
+	// isIncomplete says that files of the retired store may be removed although its successor is empty.
+	isIncomplete bool
 	// wasCarried says that a loss is reported already. A store with read errors is carried again and again.
 	wasCarried bool
 }
@@ -42,7 +44,7 @@ func OpenRecord(root layout.Directory) (*Record, error) {
 	}
 	r := &Record{file: file, entries: make(map[uint64]storeEntry)}
 	for reader := codec.NewReader(file.Get()); reader.Len() > 0 && reader.Err() == nil; {
-		generation, entry := reader.Uint(), storeEntry{hasHeads: reader.Bool(), isDamaged: reader.Bool(), wasCarried: reader.Bool()}
+		generation, entry := reader.Uint(), storeEntry{hasHeads: reader.Bool(), isDamaged: reader.Bool(), isIncomplete: reader.Bool(), wasCarried: reader.Bool()}
 		for range reader.Count(reader.Len()) {
 			var head block.Ref
 			copy(head.ID[:], reader.Next(len(head.ID)))
@@ -72,10 +74,10 @@ func (r *Record) updateEntry(generation uint64, update func(*storeEntry)) error 
 // IsDamaged reports whether MarkDamaged has been called for generation, also in an earlier run.
 func (r *Record) IsDamaged(generation uint64) bool { return r.getEntry(generation).isDamaged }
 
-// MayReinstate reports whether the retired store of generation has holes, and has only failed to open, which a read error may have caused.
+// MayReinstate reports whether the retired store of generation has holes, and has all its files as long as its successor is empty.
 func (r *Record) MayReinstate(generation uint64) bool {
 	entry := r.getEntry(generation)
-	return len(entry.heads) > 0 && !entry.isDamaged
+	return len(entry.heads) > 0 && !entry.isIncomplete
 }
 
 // SaveHeads precedes the commit of holes with heads, and the removal of any block in them. It needs no free space.
@@ -89,6 +91,13 @@ func (r *Record) SaveHeads(generation uint64, heads []block.Ref) error {
 // MarkDamaged durably records damage to the index of generation.
 func (r *Record) MarkDamaged(generation uint64) error {
 	return r.updateEntry(generation, func(entry *storeEntry) { entry.isDamaged = true })
+}
+
+// markIncomplete ends MayReinstate, on a full disk by removing the record.
+func (r *Record) markIncomplete(generation uint64) {
+	if r.updateEntry(generation, func(entry *storeEntry) { entry.isIncomplete = true }) != nil {
+		_ = r.file.Remove() // A disk that fails this also fails the removal of the store's files.
+	}
 }
 
 func (r *Record) markCarried(generation uint64) error {
@@ -107,7 +116,7 @@ func (r *Record) save() error {
 	for _, generation := range slices.Sorted(maps.Keys(r.entries)) {
 		entry := r.entries[generation]
 		content = codec.AppendBool(codec.AppendBool(codec.AppendUints(content, generation), entry.hasHeads), entry.isDamaged)
-		content = codec.AppendUints(codec.AppendBool(content, entry.wasCarried), uint64(len(entry.heads)))
+		content = codec.AppendUints(codec.AppendBool(codec.AppendBool(content, entry.isIncomplete), entry.wasCarried), uint64(len(entry.heads)))
 		for _, head := range entry.heads {
 			content = head.Dot.Append(append(content, head.ID[:]...))
 		}

@@ -189,9 +189,7 @@ func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirm
 		isLogConfirmed = isLogConfirmed && file.isSafe
 	}
 	if r.isReinstatable() && len(confirmed) > 0 {
-		if r.set.record.MarkDamaged(r.generation) != nil {
-			_ = r.set.record.file.Remove() // It needs no free space.
-		}
+		r.set.record.markIncomplete(r.generation)
 	}
 	// Only the index of this generation has an entry.
 	if entry := r.set.record.getEntry(r.generation); entry.hasHeads && !r.isLeftover && len(r.indexes) == 1 && !r.isIndexSafe {
