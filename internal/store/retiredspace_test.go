@@ -155,8 +155,8 @@ func TestPeersConfirmationFreesAFullDisk(t *testing.T) {
 	s.open()
 	requireNoError(t, s.AcknowledgeRebuild())
 	heads := s.retired.ReleaseConfirmed()
-	if !s.NeedsRetiredSpace() || len(heads) == 0 || slices.ContainsFunc(heads, func(head block.Ref) bool { return s.journal.IsOwn(head.Dot) }) {
-		t.Fatalf("NeedsRetiredSpace = %t with the heads %v, expected true and only those of other devices", s.NeedsRetiredSpace(), heads)
+	if !s.retired.NeedsSpace() || len(heads) == 0 || slices.ContainsFunc(heads, func(head block.Ref) bool { return s.journal.IsOwn(head.Dot) }) {
+		t.Fatalf("NeedsSpace = %t with the heads %v, expected true and only those of other devices", s.retired.NeedsSpace(), heads)
 	}
 	s.retired.ConfirmHeads(heads[:len(heads)-1])
 	f.requireRetainedIndex(true)

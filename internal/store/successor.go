@@ -103,11 +103,6 @@ func (s *Store) ReadUnmergedWrites(cursor *uint64) (found *pack.Pack, err error)
 	return nil, err
 }
 
-// NeedsRetiredSpace reports whether a catch-up of the size of the retired stores would not fit beside them.
-func (s *Store) NeedsRetiredSpace() bool {
-	return !s.retired.IsEmpty() && s.MeasureSpace().Subtract(s.retired.MeasureFiles()).GetLevel() > SpaceAmple
-}
-
 // eraseRetired leaves the files that may be hard links of those in the log or in a backup.
 func (s *Store) eraseRetired() error {
 	return s.retired.Erase(func(name string) bool {
@@ -124,6 +119,10 @@ func (s *Store) isOwn(content *block.Block) bool {
 }
 
 func (s *successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(content) }
+
+func (s *successor) HasRoom(byteCount int64) bool {
+	return s.MeasureSpace().Subtract(byteCount).GetLevel() == SpaceAmple
+}
 
 func (s *successor) HasReissuedOrphans() bool {
 	value, _ := s.GetSetting("reissued") // After a failure, the orphans may return as conflicts.

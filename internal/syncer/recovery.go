@@ -88,7 +88,7 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 	if more, err = retired.MergeNext(ctx, now); more {
 		return true, nil
 	}
-	if r.store.NeedsRetiredSpace() {
+	if retired.NeedsSpace() {
 		r.askAboutRetiredHeads(now, retired.ReleaseConfirmed())
 	}
 	needsAncestor := r.store.HasUnmergedBlocks()

@@ -32,6 +32,8 @@ type logFile struct {
 	// firstUnmerged is the first block of StatusUnmerged, or zero. The merge is repeated once its firstParents are merged.
 	firstUnmerged block.Ref
 	firstParents  []block.Ref
+	// wasSpaceLow says that the merge may have left out blocks for lack of space.
+	wasSpaceLow bool
 	// tips are the unsafe blocks without an unsafe child in the file.
 	tips tipSet
 	// end is the log position after the last block.
@@ -154,6 +156,7 @@ func (f *logFile) merge(ctx context.Context, successor Successor) error {
 		next.firstParents = []block.Ref{next.firstUnmerged}
 	}
 	next.isSafe = len(next.tips) == 0 && !isJournaled
+	next.wasSpaceLow = next.hasUnmerged() && !successor.HasRoom(0)
 	*f = next
 	return nil
 }
@@ -166,7 +169,7 @@ func (f *logFile) isMergeDue(successor Successor) bool {
 		return !f.isScanned
 	}
 	areMerged, _ := successor.AreMerged(f.firstParents)
-	return areMerged
+	return areMerged || f.wasSpaceLow && successor.HasRoom(f.getSize())
 }
 
 func (f *logFile) zeroReadFrames() error {

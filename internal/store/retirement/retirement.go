@@ -55,6 +55,8 @@ type Successor interface {
 	HasReissuedOrphans() bool
 	IsOwnWrite(content *block.Block) bool
 	AreMerged(refs []block.Ref) (bool, error)
+	// HasRoom reports whether the free space stays ample after byteCount more bytes.
+	HasRoom(byteCount int64) bool
 	// LatestEnd returns the length of the log.
 	LatestEnd() uint64
 }
@@ -133,6 +135,13 @@ func (s *Set) runStep(step func() error) error {
 // MergeAll merges every retired block whose ancestors are merged. It needs no peer.
 func (s *Set) MergeAll(ctx context.Context) error {
 	return s.runStep(func() error {
+		for _, retired := range s.stores {
+			if !s.successor.HasRoom(retired.measureFiles()) {
+				if err := retired.removeDerivedIndexes(ctx); err != nil {
+					return err
+				}
+			}
+		}
 		if err := s.mergeAll(ctx); err != nil || !s.isProvisional {
 			return err
 		}
@@ -227,14 +236,15 @@ func (s *Set) Carry(ctx context.Context, now time.Time) error {
 	})
 }
 
-// MeasureFiles returns the size of the retired files.
-func (s *Set) MeasureFiles() (byteCount int64) {
+// NeedsSpace reports whether a catch-up of the size of the retired stores would not fit beside them.
+func (s *Set) NeedsSpace() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var byteCount int64
 	for _, retired := range s.stores {
 		byteCount += retired.measureFiles()
 	}
-	return byteCount
+	return len(s.stores) > 0 && !s.successor.HasRoom(byteCount)
 }
 
 // ReleaseConfirmed is the way out of a disk without room for a catch-up. It removes the retired stores whose heads peers have merged,

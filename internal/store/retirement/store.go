@@ -153,7 +153,7 @@ func (r *retiredStore) checkWhole() error {
 	}
 	entry := r.set.record.getEntry(r.generation)
 	if !entry.hasHeads {
-		r.isWhole = !slices.ContainsFunc(r.indexes, r.mayHaveHoles) && !slices.Contains(r.entries, layout.HolesFileName)
+		r.isWhole = !r.mayHaveHoles(r.set.successor.LatestEnd())
 		return nil
 	}
 	var err error
@@ -161,11 +161,32 @@ func (r *retiredStore) checkWhole() error {
 	return err
 }
 
-// mayHaveHoles is for an index of a backup or of an earlier release, which has no entry in the Record.
-func (r *retiredStore) mayHaveHoles(tables layout.Directory) bool {
-	names, err := tables.List()
-	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
-	return err != nil || slices.Contains(names, layout.HoleHeadsFileName) || hasTables && !state.IsDerivedFromLog(tables, r.set.successor.LatestEnd())
+// mayHaveHoles is for the store of a backup or of an earlier release, whose heads the Record lacks. Its log ends at end.
+func (r *retiredStore) mayHaveHoles(end uint64) bool {
+	return slices.Contains(r.entries, layout.HolesFileName) || slices.ContainsFunc(r.indexes, func(tables layout.Directory) bool {
+		names, err := tables.List()
+		hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+		return err != nil || slices.Contains(names, layout.HoleHeadsFileName) || hasTables && !state.IsDerivedFromLog(tables, end)
+	})
+}
+
+// removeDerivedIndexes makes room for the merge of a log that has every block of its index.
+func (r *retiredStore) removeDerivedIndexes(ctx context.Context) error {
+	entry := r.set.record.getEntry(r.generation)
+	if len(entry.heads) > 0 || len(r.indexes) != 1 || r.isLeftover || r.hasUnlistedFiles {
+		return nil
+	}
+	// A failed read leaves end at 0.
+	if end, _ := r.getLog().FindGaplessEnd(); end == 0 || !r.getLog().HasIntactTail() || !entry.hasHeads && r.mayHaveHoles(end) {
+		return nil
+	}
+	if err := r.restoreStaged(ctx); err != nil || len(r.stagedTips) > 0 {
+		return err
+	}
+	if r.indexes[0].RemoveAll() == nil {
+		r.indexes = nil
+	}
+	return nil
 }
 
 // releaseConfirmed marks the files as safe whose heads are all confirmed or merged, and returns the other heads.
