@@ -127,64 +127,69 @@ func requireCounts(t *testing.T, j *Journal, unreplicatedCount, unrelayedCount u
 // Each operation fails in turn, once or from then on, and the power fails before each.
 func TestEachFailedOperationAndPowerLossKeepsTheSyncedBlocks(t *testing.T) {
 	for _, isLasting := range []bool{false, true} {
-		for failedIndex, hasFailed := 0, true; hasFailed; failedIndex++ {
-			random, memory := rand.New(rand.NewPCG(uint64(failedIndex), 0)), vfs.NewCrashableMem()
-			var c chain
-			var operationCount, syncedCount, trimmedCount, maxConfirmed int
-			hasFailed = false
-			checkImage := func() {
-				j := openJournal(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random}))
-				stored := listStored(t, j, 0)
-				for _, ref := range c.refs[min(trimmedCount, syncedCount):syncedCount] {
-					if !slices.Contains(stored, ref) {
-						t.Fatalf("failure %d, operation %d: block %s is lost", failedIndex, operationCount, ref.Dot)
-					}
-				}
-				if progress := j.GetProgress(); progress.PeerNumber > uint64(maxConfirmed) || j.GetLoss() != (Loss{}) {
-					t.Fatalf("failure %d, operation %d: the progress is %+v, and peers have %d blocks", failedIndex, operationCount, progress, maxConfirmed)
-				}
-			}
-			fileSystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
-					return nil
-				}
-				if operationCount++; operationCount > failedIndex && (operationCount <= failedIndex+8 || failedIndex == 0) {
-					checkImage()
-				}
-				if operationCount == failedIndex+1 || isLasting && operationCount > failedIndex {
-					hasFailed = true
-					return syscall.ENOSPC
-				}
-				return nil
-			}))
-			for writer := range block.Writer(3) {
-				j := openJournal(t, fileSystem)
-				for step := range 4 {
-					previous := c
-					if p := c.buildPack(t, writer+1, 2, 1500); j.Reserve(p, spareBytes) != nil {
-						c = previous
-					} else if j.Add(p); j.Sync() == nil {
-						syncedCount = len(c.refs)
-					} else {
-						c.refs = c.refs[:syncedCount] // The process ends before it has stored p.
-						break
-					}
-					if step == 1 && writer == 1 {
-						maxConfirmed, trimmedCount = syncedCount, syncedCount
-						_, _ = j.Confirm(relay, c.listCounts(j, relay, syncedCount))
-						_ = j.Erase(j.GetProgress().RelayNumber)
-					}
-				}
-				if writer == 1 && j.RemoveHolders(func(string) bool { return true }) == nil {
-					maxConfirmed = 0
-				}
-				if writer == 0 {
-					_ = j.Close()
-				}
-				checkImage()
-			}
+		for failedIndex := 0; runWithFailure(t, failedIndex, isLasting); {
+			failedIndex++
 		}
 	}
+}
+
+// runWithFailure reports whether its three runs have reached the operation failedIndex.
+func runWithFailure(t *testing.T, failedIndex int, isLasting bool) (hasFailed bool) {
+	random, memory := rand.New(rand.NewPCG(uint64(failedIndex), 0)), vfs.NewCrashableMem()
+	var c chain
+	var operationCount, syncedCount, trimmedCount, maxConfirmed int
+	checkImage := func() {
+		j := openJournal(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(3) * 50, RNG: random}))
+		stored := listStored(t, j, 0)
+		for _, ref := range c.refs[min(trimmedCount, syncedCount):syncedCount] {
+			if !slices.Contains(stored, ref) {
+				t.Fatalf("failure %d, operation %d: block %s is lost", failedIndex, operationCount, ref.Dot)
+			}
+		}
+		if progress := j.GetProgress(); progress.PeerNumber > uint64(maxConfirmed) || j.GetLoss() != (Loss{}) {
+			t.Fatalf("failure %d, operation %d: the progress is %+v, and peers have %d blocks", failedIndex, operationCount, progress, maxConfirmed)
+		}
+	}
+	fileSystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		if operationCount++; operationCount > failedIndex && (operationCount <= failedIndex+8 || failedIndex == 0) {
+			checkImage()
+		}
+		if operationCount == failedIndex+1 || isLasting && operationCount > failedIndex {
+			hasFailed = true
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	for writer := range block.Writer(3) {
+		j := openJournal(t, fileSystem)
+		for step := range 4 {
+			previous := c
+			if p := c.buildPack(t, writer+1, 2, 1500); j.Reserve(p, spareBytes) != nil {
+				c = previous
+			} else if j.Add(p); j.Sync() == nil {
+				syncedCount = len(c.refs)
+			} else {
+				c.refs = c.refs[:syncedCount] // The process ends before it has stored p.
+				break
+			}
+			if step == 1 && writer == 1 {
+				maxConfirmed, trimmedCount = syncedCount, syncedCount
+				_, _ = j.Confirm(relay, c.listCounts(j, relay, syncedCount))
+				_ = j.Erase(j.GetProgress().RelayNumber)
+			}
+		}
+		if writer == 1 && j.RemoveHolders(func(string) bool { return true }) == nil {
+			maxConfirmed = 0
+		}
+		if writer == 0 {
+			_ = j.Close()
+		}
+		checkImage()
+	}
+	return hasFailed
 }
 
 func TestOneFailedAppendIsRepeatedInANewSegment(t *testing.T) {
@@ -411,7 +416,7 @@ func TestCountOfACloneConfirmsNothingUntilTheCarriersAreConfirmed(t *testing.T) 
 		clone.buildPack(t, 1, cloneCount, 11)
 		c.write(t, j, 1, 3, 10)
 		c.write(t, j, 2, 1, 10)
-		counts := append(clone.listCounts(j, relay, len(clone.refs))[:1], c.listCounts(j, relay, 6)[1])
+		counts := []Count{MakeCount(clone.last.Ref()), MakeCount(c.last.Ref())}
 		if unverifiable, err := j.Confirm(relay, counts); err != nil || unverifiable != (Span{1, 3, 5}) {
 			t.Fatalf("Confirm returned %v, %v", unverifiable, err)
 		}

@@ -137,7 +137,7 @@ func (r *record) extendRun(last block.Ref) {
 func (j *Journal) encodeRecord() []byte {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return j.record.encode()
+	return j.encode()
 }
 
 // saveRecord needs fileMutex.
