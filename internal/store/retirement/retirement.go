@@ -26,8 +26,10 @@ import (
 type BlockStatus uint8
 
 const (
-	// StatusSafe is a block that the successor or the journal has.
+	// StatusSafe is a block that the successor has.
 	StatusSafe BlockStatus = iota
+	// StatusJournaled is an unmerged block that the journal has, and so needs no confirmation.
+	StatusJournaled
 	// StatusUnverified is a block that a hole covers without a proof by hash, and that no other device would carry.
 	StatusUnverified
 	// StatusUnmerged is a block with an unmerged ancestor.
@@ -49,6 +51,8 @@ type Successor interface {
 	CarryJournal() error
 	// RecordLoss durably reports that a block which the retired store had merged is gone.
 	RecordLoss(carriedCount int) error
+	// HasReissuedOrphans reports whether an earlier release has written its own orphans again.
+	HasReissuedOrphans() bool
 	IsOwnWrite(content *block.Block) bool
 	AreMerged(refs []block.Ref) (bool, error)
 	// LatestEnd returns the length of the log.
@@ -62,8 +66,8 @@ type Set struct {
 	successor Successor
 	logger    *slog.Logger
 
-	// isEmpty and isUncarried mirror stores, so that their readers never wait for a step.
-	isEmpty, isUncarried atomic.Bool
+	// These mirror stores, so that their readers never wait for a step.
+	isEmpty, isUncarried, hasUnmerged atomic.Bool
 
 	// mutex guards these, and is held during a step. It is taken before every lock of the successor.
 	mutex   sync.Mutex
@@ -96,6 +100,9 @@ func Open(root layout.Directory, generation uint64, record *Record, successor Su
 func (s *Set) publish() {
 	s.isEmpty.Store(len(s.stores) == 0)
 	s.isUncarried.Store(slices.ContainsFunc(s.stores, (*retiredStore).needsCarry))
+	s.hasUnmerged.Store(slices.ContainsFunc(s.stores, func(retired *retiredStore) bool {
+		return slices.ContainsFunc(retired.files, func(file *logFile) bool { return !file.isScanned || file.hasUnmerged() })
+	}))
 }
 
 // IsEmpty reports whether no retired file remains.
@@ -103,6 +110,9 @@ func (s *Set) IsEmpty() bool { return s.isEmpty.Load() }
 
 // IsUncarried reports whether a retired store may have readable content that the successor lacks.
 func (s *Set) IsUncarried() bool { return s.isUncarried.Load() }
+
+// HasUnmergedBlocks reports whether a retired block may wait for an ancestor.
+func (s *Set) HasUnmergedBlocks() bool { return s.hasUnmerged.Load() }
 
 // runStep runs step under the mutex, and then removes what has become safe.
 func (s *Set) runStep(step func() error) error {
@@ -142,13 +152,24 @@ func (s *Set) mergeAll(ctx context.Context) (err error) {
 	return err
 }
 
-// MergeNext is one step of MergeAll, and reports whether there may be more.
-func (s *Set) MergeNext(ctx context.Context) (more bool, err error) {
+// MergeNext is one step of MergeAll, and reports whether there may be more. It reads the files with read errors again if that is due at now.
+func (s *Set) MergeNext(ctx context.Context, now time.Time) (more bool, err error) {
 	err = s.runStep(func() (err error) {
-		more, err = s.mergeNext(ctx)
+		if err = s.scheduleRereads(now); err == nil {
+			more, err = s.mergeNext(ctx)
+		}
 		return err
 	})
 	return more && err == nil, err
+}
+
+func (s *Set) scheduleRereads(now time.Time) (err error) {
+	if slices.ContainsFunc(s.stores, (*retiredStore).hasReadErrors) && s.rereads.IsDue(now) {
+		for _, retired := range s.stores {
+			err = errors.Join(err, retired.scheduleReread())
+		}
+	}
+	return err
 }
 
 func (s *Set) mergeNext(ctx context.Context) (more bool, err error) {
@@ -181,17 +202,12 @@ func (s *Set) Acknowledge() {
 }
 
 // Carry follows a catch-up. It writes carriers for the readable content of the journal and of the retired stores that cannot merge.
-// It reads the files with read errors again if that is due at now.
 func (s *Set) Carry(ctx context.Context, now time.Time) error {
 	return s.runStep(func() error {
-		if slices.ContainsFunc(s.stores, func(retired *retiredStore) bool { return retired.isCarried }) && s.rereads.IsDue(now) {
-			for _, retired := range s.stores {
-				if err := retired.listFiles(); err != nil {
-					return err
-				}
-			}
+		if err := s.scheduleRereads(now); err != nil {
+			return err
 		}
-		// A file has one entry in mergeNext's schedule, so its other chains of blocks may have become mergeable.
+		// mergeNext follows only the first unmerged block of each file, and a concurrent one may have become mergeable.
 		for end := ^uint64(0); end != s.successor.LatestEnd(); {
 			end = s.successor.LatestEnd()
 			for _, retired := range s.stores {

@@ -61,8 +61,12 @@ func (r *retiredStore) listFiles() error {
 		} else if logEntry.MatchString(name) {
 			fileNames, listError := r.listDirectory(child)
 			err = errors.Join(err, listError)
-			for _, fileName := range fileNames {
-				r.files = append(r.files, &logFile{files: mergelog.Files{Directory: child}, name: fileName})
+			isReissued := makeReissueFilter(slices.DeleteFunc(slices.Clone(fileNames), func(name string) bool { return !isMarker(name) }))
+			if name == layout.OrphanDirectoryName && r.isLeftover && r.set.successor.HasReissuedOrphans() {
+				isReissued = r.set.successor.IsOwnWrite
+			}
+			for _, fileName := range slices.DeleteFunc(fileNames, isMarker) {
+				r.files = append(r.files, &logFile{files: mergelog.Files{Directory: child}, name: fileName, isReissued: isReissued})
 			}
 		}
 	}
@@ -97,7 +101,28 @@ func (r *retiredStore) listDirectory(directory layout.Directory) ([]string, erro
 func (r *retiredStore) isRemoved() bool { return len(r.entries) == 0 && !r.hasUnlistedFiles }
 
 func (r *retiredStore) needsCarry() bool {
-	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+}
+
+func (r *retiredStore) hasReadErrors() bool {
+	return r.hasUnlistedFiles || r.isIndexUnreadable && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })
+}
+
+// scheduleReread makes the next steps read again what has had a read error.
+func (r *retiredStore) scheduleReread() error {
+	if r.hasUnlistedFiles {
+		return r.listFiles()
+	}
+	if !r.hasReadErrors() || r.isWhole {
+		return nil
+	}
+	for _, file := range r.files {
+		if file.isUnreadable {
+			file.isScanned, file.isSafe = false, false
+		}
+	}
+	r.isCarried, r.isStagedRestored, r.isIndexUnreadable = false, false, false
+	return nil
 }
 
 // mergeNextFile merges the first file that is due, and reports whether there is one.
@@ -119,7 +144,7 @@ func (r *retiredStore) scheduleUnmergedFiles() {
 func (r *retiredStore) checkWhole() error {
 	var end uint64
 	for _, file := range r.files {
-		if end = max(end, file.end); !file.isSafe {
+		if end = max(end, file.end); !file.isScanned || len(file.tips) > 0 {
 			return nil
 		}
 	}
@@ -163,6 +188,11 @@ func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirm
 		file.isSafe = file.isSafe || areConfirmed(file.tips)
 		isLogConfirmed = isLogConfirmed && file.isSafe
 	}
+	if r.isReinstatable() && len(confirmed) > 0 {
+		if r.set.record.MarkDamaged(r.generation) != nil {
+			_ = r.set.record.file.Remove() // It needs no free space.
+		}
+	}
 	// Only the index of this generation has an entry.
 	if entry := r.set.record.getEntry(r.generation); entry.hasHeads && !r.isLeftover && len(r.indexes) == 1 && !r.isIndexSafe {
 		r.isIndexSafe = areConfirmed(entry.heads) && isLogConfirmed && !r.hasUnlistedFiles
@@ -170,8 +200,16 @@ func (r *retiredStore) releaseConfirmed(confirmed map[block.Ref]bool) (unconfirm
 	return unconfirmed
 }
 
+// isReinstatable reports whether the next start may open this store again, which must then be complete.
+func (r *retiredStore) isReinstatable() bool {
+	return !r.isLeftover && r.set.successor.LatestEnd() == 0 && r.set.record.MayReinstate(r.generation)
+}
+
 // removeSafeLogFiles keeps what a start needs to repeat checkWhole and restoreStaged.
 func (r *retiredStore) removeSafeLogFiles() (err error) {
+	if r.isReinstatable() {
+		return nil
+	}
 	var lastPack *logFile
 	for _, file := range r.files {
 		if file.files == r.getLog() && !file.isSegment() {
@@ -180,7 +218,7 @@ func (r *retiredStore) removeSafeLogFiles() (err error) {
 	}
 	keepsSegments := r.set.isProvisional || !r.isStagedRestored || len(r.stagedTips) > 0 && !r.isCarried && !r.isIndexSafe
 	r.files = slices.DeleteFunc(r.files, func(file *logFile) bool {
-		isRemovable := err == nil && file.isSafe && (!file.isUnreadable || r.isWhole) && (file != lastPack || !r.set.isProvisional) && (!file.isSegment() || !keepsSegments)
+		isRemovable := err == nil && (r.isWhole || file.isSafe && !file.isUnreadable) && (file != lastPack || !r.set.isProvisional) && (!file.isSegment() || !keepsSegments)
 		if isRemovable {
 			if err = file.files.FS.Remove(file.files.Join(file.name)); errors.Is(err, fs.ErrNotExist) {
 				err = nil
@@ -198,6 +236,9 @@ func (r *retiredStore) removeSafeLogFiles() (err error) {
 
 // removeSafeFiles removes the indexes first, since their staged packs are valid only with the segments.
 func (r *retiredStore) removeSafeFiles() (err error) {
+	if r.isReinstatable() {
+		return nil
+	}
 	if r.set.isProvisional {
 		return r.removeSafeLogFiles()
 	}
