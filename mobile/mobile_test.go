@@ -74,6 +74,25 @@ func TestWriteReadAndDelete(t *testing.T) {
 	}
 }
 
+func TestFailedWriteSaysWhetherItMayBeSaved(t *testing.T) {
+	options := newTestOptions(t)
+	if err := dagkv.Init(options.DataDirectory, options.CredentialsFile); err != nil {
+		t.Fatal(err)
+	}
+	node := mustSucceed(Open(options))
+	t.Cleanup(func() { _ = node.Close() })
+	mustSucceed(node.Put("saved", []byte("done")))
+	// The open segment has reserved room and no name, and no other one can be created.
+	journal := filepath.Join(options.DataDirectory, "journal")
+	if err := errors.Join(os.RemoveAll(journal), os.WriteFile(journal, nil, 0o600)); err != nil {
+		t.Skipf("cannot remove the open journal: %v", err)
+	}
+	for _, code := range []string{"outcome_unknown", "storage"} {
+		_, err := node.Put(code, []byte("done"))
+		expectErrorCode(t, err, code)
+	}
+}
+
 func TestPutIfVersionsDetectsLaterWrite(t *testing.T) {
 	node := openNode(t, true)
 	for range 2 { // First with no version, then with one.
