@@ -185,6 +185,10 @@ func TestMissingLastSegmentIsRestoredFromTheJournal(t *testing.T) {
 	f.store.close()
 	requireNoError(t, f.disk.Remove(f.listFiles("/data/log")[1]))
 	f.store.open()
+	if !f.store.IsRebuilt() {
+		t.Fatal("IsRebuilt is false, although the segment may have had received blocks too")
+	}
+	requireNoError(t, f.store.AcknowledgeRebuild())
 	f.requireNothingLost(f.store, "a missing segment")
 }
 

@@ -134,6 +134,10 @@ func TestUnreplicatedWritesOfVersion1GetASecondCopy(t *testing.T) {
 					damaged[at] = true
 					flipByte(t, disk, s.files.GetPath(at.File), at.Offset+int64(at.Size)-1)
 				}
+				requireNoError(t, s.repairUnreplicated(t.Context()))
+				at, err = s.state.FindLocation(position)
+				requireNoError(t, err)
+				damaged[at] = true
 				if _, _, err := s.log.ReadUncached(position, mergelog.DecodeKeys); err != nil {
 					t.Fatalf("read the damaged unreplicated block at position %d: %v, expected its copy", position, err)
 				}

@@ -133,7 +133,7 @@ func (s *successor) HasReissuedOrphans() bool {
 func (s *successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation
 	err := change()
-	if ids := s.prunedIDs; len(ids) > 0 {
+	if ids := s.prunedIDs; len(ids) > 0 && s.GetLatestView().Horizon.End > 0 {
 		s.prunedIDs, err = nil, errors.Join(err, s.MarkPruned(ids))
 	}
 	if err != nil {
