@@ -40,10 +40,11 @@ type ownBlocks struct {
 	hasRemovedCopies bool
 }
 
-// unmergedRun is a run of which the context counts only mergedCount blocks. The journal has storedCount of the others.
+// unmergedRun is a run whose last block is not known to be merged.
 type unmergedRun struct {
 	journal.Run
-	mergedCount, storedCount uint64
+	// The context counts countedCount of its blocks, which may be a clone's. A hash proves mergedCount, and the journal has storedCount of the others.
+	countedCount, mergedCount, storedCount uint64
 }
 
 func (d *dataDirectory) openJournal() (err error) {
@@ -92,16 +93,18 @@ func (s *Store) listUnmergedRuns(includesCarried bool) (unmerged []unmergedRun, 
 	latest, peerNumber := s.GetLatestView(), s.journal.GetProgress().PeerNumber
 	var unreplicatedCount uint64
 	for _, run := range s.journal.ListRuns() {
-		entry, err := s.FindContextEntry(run.GetWriter())
+		if run.CarriedEnd > 0 && !includesCarried {
+			continue
+		}
+		found, isMerged, err := s.compareRun(run)
 		if err != nil {
 			return nil, err
 		}
-		if entry.Count >= run.Last.Dot.Sequence || run.CarriedEnd > 0 && !includesCarried {
+		if isMerged {
 			continue
 		}
-		found := unmergedRun{run, entry.Count, s.journal.CountStored(journal.Span{Writer: run.GetWriter(), First: entry.Count + 1, Last: run.Last.Dot.Sequence})}
 		if unmerged = append(unmerged, found); run.CarriedEnd == 0 {
-			unreplicatedCount += run.GetEnd() - min(run.GetEnd(), max(run.Base+entry.Count, peerNumber))
+			unreplicatedCount += run.GetEnd() - min(run.GetEnd(), max(run.Base+found.countedCount, peerNumber))
 		}
 	}
 	s.own.unmergedCount.Store(unreplicatedCount)
@@ -113,6 +116,34 @@ func (s *Store) listUnmergedRuns(includesCarried bool) (unmerged []unmergedRun, 
 		}
 	}
 	return unmerged, nil
+}
+
+// compareRun finds which blocks of run are merged.
+func (s *Store) compareRun(run journal.Run) (found unmergedRun, isMerged bool, err error) {
+	entry, err := s.FindContextEntry(run.GetWriter())
+	if entry.EndsWith(run.Last) || err != nil {
+		return found, true, err
+	}
+	found = unmergedRun{Run: run, countedCount: min(entry.Count, run.Last.Dot.Sequence)}
+	if entry.Count >= run.Last.Dot.Sequence {
+		// A peer that has confirmed the run has compared the hash.
+		if _, isMerged, err = s.FindPosition(run.Last.ID); isMerged || err != nil || run.GetEnd() <= s.journal.GetProgress().PeerNumber {
+			return found, true, err
+		}
+		if len(s.GetLatestView().Holes) == 0 {
+			found.countedCount--
+		}
+	} else if entry.Count > 0 {
+		counted, err := s.journal.FindRef(run.Base + entry.Count)
+		if err != nil {
+			return found, false, err
+		}
+		if entry.EndsWith(counted) || counted.ID == (block.ID{}) && run.Base+entry.Count <= s.journal.GetProgress().RemovedNumber {
+			found.mergedCount = entry.Count
+		}
+	}
+	found.storedCount = s.journal.CountStored(found.getSpan())
+	return found, found.storedCount == 0 && found.countedCount == run.Last.Dot.Sequence, nil
 }
 
 // HasUnmergedWrites reports whether a block of this device is neither merged nor carried, unless only a peer that has confirmed it still has it.
@@ -196,7 +227,7 @@ func (s *Store) CarryJournal() error {
 		if s.needsCarriers(run) {
 			writers = append(writers, run.GetWriter())
 		}
-		for _, missing := range s.journal.ListMissing(max(run.Base+run.mergedCount, s.journal.GetProgress().PeerNumber)) {
+		for _, missing := range s.journal.ListMissing(max(run.Base+run.countedCount, s.journal.GetProgress().PeerNumber)) {
 			if missing.Writer == run.GetWriter() {
 				loss.LostCount += missing.Len()
 			}

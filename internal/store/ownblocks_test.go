@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -354,5 +355,29 @@ func TestKilledStoreOpensOnADiskThatRefusesEveryWrite(t *testing.T) {
 	}
 	if err := s.Write(makePut("refused", "value")); !errors.Is(err, ErrDiskFull) {
 		t.Fatalf("Write = %v, expected ErrDiskFull", err)
+	}
+}
+
+// The context counts a clone's blocks with the dots of the destroyed write and of its descendants.
+func TestDestroyedWriteIsReportedBesideTheBranchOfAClone(t *testing.T) {
+	for _, cloneCount := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint(cloneCount), func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.put(100, 100, 100, 100)
+			f.store.close()
+			intact, destroyed := f.history.blocks[3:5], f.history.blocks[2]
+			f.destroyEverywhere(destroyed.Operations[0].Value[:32], 0)
+			branch := slices.Clone(f.history.blocks[:2])
+			for index := range cloneCount {
+				dot := block.Dot{Writer: destroyed.Dot.Writer, Sequence: destroyed.Dot.Sequence + uint64(index)}
+				branch = append(branch, f.history.addKeyedBlock(t, dot, fmt.Sprint("clone/", index), branch[len(branch)-1].hash))
+			}
+			s := openBesideJournal(t, f.disk, branch...)
+			requireNoError(t, s.CarryJournal())
+			s.requireJournal(3, Loss{LostCount: 1, ReissuedCount: 2})
+			for _, written := range intact {
+				s.requireVersionCount(string(written.Operations[0].Key), 1)
+			}
+		})
 	}
 }

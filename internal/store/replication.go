@@ -69,7 +69,8 @@ func (s *Store) locateUnreplicated(view *View) Replication {
 		}
 	}
 	slices.Reverse(r.Unreplicated)
-	if r.CountPositions() < r.CountUnreplicated() {
+	// A peer needs the blocks of a carried run too, since they are ancestors of the carriers.
+	if r.CountPositions() < r.LastNumber-r.PeerNumber-r.UnmergedCount {
 		r.ReplicatedEnd = 0
 	} else if len(r.Unreplicated) > 0 {
 		r.ReplicatedEnd = r.Unreplicated[0].First
