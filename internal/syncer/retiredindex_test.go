@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
 )
 
 func TestRetiredIndexIsRemovedOnceItsValuesAreCarried(t *testing.T) {

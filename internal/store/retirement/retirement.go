@@ -128,7 +128,11 @@ func (s *Set) runStep(step func() error) error {
 		}
 		return retired.isRemoved()
 	})
-	s.publish()
+	if s.publish(); len(s.stores) == 0 {
+		s.headsMutex.Lock()
+		defer s.headsMutex.Unlock()
+		clear(s.confirmed)
+	}
 	return err
 }
 
@@ -265,8 +269,8 @@ func (s *Set) ReleaseConfirmed() (unconfirmed []block.Ref) {
 func (s *Set) ConfirmHeads(heads []block.Ref) {
 	s.headsMutex.Lock()
 	defer s.headsMutex.Unlock()
-	for _, head := range heads {
-		s.confirmed[head] = true
+	for i := 0; i < len(heads) && !s.IsEmpty(); i++ {
+		s.confirmed[heads[i]] = true
 	}
 }
 
