@@ -10,7 +10,9 @@ import (
 )
 
 // hasFalseCounts reports whether a context may count a block that its store has not merged.
-func (m *model) hasFalseCounts() bool { return m.hasLegacy || m.hasClones || m.hasInflation }
+func (m *model) hasFalseCounts() bool {
+	return m.hasLegacy || m.hasInflation || m.hasClones && m.findDoubtfulBlocks().bits.Sign() != 0
+}
 
 // check finishes the deferred work of r, and compares all that it shows with the oracle.
 func (m *model) check(r *member) {
@@ -34,7 +36,7 @@ func (m *model) check(r *member) {
 		actual, expected := r.listVersions(), formatVersions(m.listVersions(merged), func(v oracleVersion) bool { return v.isLive })
 		// A block may then supersede a version without descending from it. If it merges first, that version is live until a scan.
 		if m.hasFalseCounts() {
-			actual = subtract(actual, subtract(actual, expected))
+			actual = subtract(actual, subtract(m.listVersionsAfterTheirNames(merged), expected))
 		}
 		requireEqualLines(m.t, r.name, actual, expected)
 	}
@@ -54,6 +56,20 @@ func (m *model) check(r *member) {
 			m.t.Fatalf("Verify of %s finds: %s", r.name, result.Problems[0])
 		}
 	}
+}
+
+// listVersionsAfterTheirNames returns the lines of the versions in history that no descendant of their block in history supersedes.
+func (m *model) listVersionsAfterTheirNames(history *blockSet) []string {
+	superseders := make(map[versionID][]*oracleBlock)
+	versions := m.listVersions(history)
+	for _, v := range versions {
+		for _, version := range v.operation.Supersedes {
+			superseders[versionID{v.key, version}] = append(superseders[versionID{v.key, version}], v.origin)
+		}
+	}
+	return formatVersions(versions, func(v oracleVersion) bool {
+		return !slices.ContainsFunc(superseders[v.versionID], func(b *oracleBlock) bool { return b.history.contains(v.origin) })
+	})
 }
 
 // formatVersions returns the sorted lines of the versions for which isSelected holds, or of all if it is nil.
@@ -92,13 +108,22 @@ func (m *model) findPurgeLimit() (limit uint64) {
 	return limit
 }
 
-// requireWinners requires that no key of r has a lesser winner than in expected, unless a purged tombstone is at least as new.
+// requireWinners requires that no key of r has a lesser winner than in expected, unless mayLoseWinner holds.
 func (m *model) requireWinners(r *member, expected map[string]block.Version) {
 	for key, version := range expected {
-		if r.winners[key].Compare(version) < 0 && version.Time > m.findPurgeLimit() {
+		if r.winners[key].Compare(version) < 0 && !m.mayLoseWinner(key, version) {
 			m.t.Fatalf("key %q of %s has the winner %s, expected at least %s", key, r.name, r.winners[key], version)
 		}
 	}
+}
+
+// mayLoseWinner reports whether a purge can remove the winner version of key: a purge of that key, or any
+// purge of a tombstone that is at least as new, if that version or a later one has an untrustworthy dot.
+func (m *model) mayLoseWinner(key string, version block.Version) bool {
+	doubtful := m.findDoubtfulBlocks()
+	return version.Time <= m.findPurgeLimit() && slices.ContainsFunc(m.listVersions(makeSet(m.blocks)), func(v oracleVersion) bool {
+		return v.key == key && v.version.Compare(version) >= 0 && (v.operation.Purged || m.hasInflation || doubtful.contains(v.origin))
+	})
 }
 
 // checkStateDigest requires that the cached range digests of r add up to the hashes of its live versions.
