@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
@@ -53,5 +54,42 @@ func TestCarriedWriteIsListedOnceUnderItsOriginalVersion(t *testing.T) {
 			t.Errorf("%s has the feed %v, the history %v and %d live versions, expected %v twice and 1", node.Status().Name, fed, listed, len(live), expected)
 		}
 		requireVerified(t, node)
+	}
+}
+
+// The first value has only a carrier. The second has an original, and a carrier that follows the third.
+func TestFilledHistoryListsEachCarriedWriteOnce(t *testing.T) {
+	relay, fillHole := openRelayWithHole(t, func(source *dagkv.Node) {
+		requireNoError(t, source.PutAsEarlierRelease(t.Context(), time.Now().Add(-time.Hour), true, "first", "order"))
+		putValue(t, source, "order", "second")
+		mergeCarrier, err := source.MakeWinnerCarrier("order")
+		requireNoError(t, err)
+		putValue(t, source, "order", "third")
+		requireNoError(t, mergeCarrier(t.Context()))
+	})
+	fillHole()
+	changes, _, err := readChanges(t, relay, dagkv.ChangeOptions{Prefix: "order"})
+	requireNoError(t, err)
+	var fed, listed []string
+	for _, change := range changes {
+		fed = append(fed, string(change.Operations[0].Value))
+	}
+	for _, version := range slices.Backward(collectAll(t, relay.History(t.Context(), "order", dagkv.VersionOptions{}))) {
+		listed = append(listed, string(version.Value))
+	}
+	if expected := []string{"first", "second", "third"}; !slices.Equal(fed, expected) || !slices.Equal(listed, expected) {
+		t.Errorf("the feed has %q and the history %q, expected %q", fed, listed, expected)
+	}
+}
+
+// The carrier moves the version out of the hole, and adds nothing.
+func TestRevertReportsACarriedWriteWhoseOriginalIsInAHole(t *testing.T) {
+	since := time.Now().Add(-time.Hour)
+	relay, _ := openRelayWithHole(t, func(source *dagkv.Node) { putValue(t, source, "order", "bad") })
+	mergeCarrier, err := relay.MakeWinnerCarrier("order")
+	requireNoError(t, err)
+	requireNoError(t, mergeCarrier(t.Context()))
+	if outcome := revertOrder(t, relay, "source", since); outcome != dagkv.RevertPruned {
+		t.Errorf("the outcome is %s, expected %s", outcome, dagkv.RevertPruned)
 	}
 }

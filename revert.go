@@ -266,7 +266,8 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 	}
 	for index := range content.Operations {
 		operation := &content.Operations[index]
-		if operation.Purged || !isNew(index) {
+		// A carrier that adds nothing may repeat a write that is in a hole.
+		if operation.Purged || !isNew(index) && (r.gapEnd == 0 || r.isListed[string(operation.Key)]) {
 			continue
 		}
 		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) {

@@ -32,6 +32,25 @@ func (n *Node) PutAsEarlierRelease(ctx context.Context, blockTime time.Time, isC
 		}
 		content.Operations = append(content.Operations, operation)
 	}
+	return n.importAboveHeads(ctx, content)
+}
+
+// MakeWinnerCarrier returns a function that merges a carrier of the present winner of key.
+func (n *Node) MakeWinnerCarrier(key string) (func(context.Context) error, error) {
+	live, err := n.store.FindVersions([]byte(key))
+	if err != nil {
+		return nil, err
+	}
+	content, err := n.store.ReadContent([]byte(key), live[0])
+	return func(ctx context.Context) error {
+		return n.importAboveHeads(ctx, &block.Block{
+			Dot: block.Dot{Writer: block.NewWriter(time.Now(), rand.Uint64()), Sequence: 1}, Time: live[0].Version.Time, Author: content.Author,
+			Origin: &block.Origin{HashPrefix: live[0].Version.HashPrefix, Dot: live[0].Dot}, Operations: []block.Operation{{Key: []byte(key), Value: content.Value}},
+		})
+	}, err
+}
+
+func (n *Node) importAboveHeads(ctx context.Context, content *block.Block) error {
 	var heads []block.Hash
 	var parents []uint16
 	for index, head := range n.store.View().Heads {

@@ -106,7 +106,9 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 	// A version that a carrier has added and that is not live is superseded, also if its name is forgotten.
 	_, isSuperseded := pending[carriedVersion{string(key), version}]
 	if !isSuperseded {
-		_, isSuperseded, err = s.state.FindCarrierPosition(key, version)
+		var position uint64
+		position, isSuperseded, err = s.state.FindCarrierPosition(key, version)
+		isSuperseded = isSuperseded && !IsFilledPosition(position)
 	}
 	if !isSuperseded && err == nil {
 		isSuperseded, err = s.IsSuperseded(key, version, origin)
@@ -213,7 +215,12 @@ func (s *Store) MayRepeatVersions(content *block.Block) bool { return s.state.Ma
 // ListNewOperations returns, for each operation of block index of source, whether this replica has first learnt
 // of its version from that block. That is false for a carried version that was live or superseded already.
 func (s *Store) ListNewOperations(source *LogPack, index int) (isNew func(operationIndex int) bool, err error) {
-	outcomes, err := s.state.ReadCarryOutcomes(&source.Blocks[index], source.First+uint64(index))
+	content, position := &source.Blocks[index], source.First+uint64(index)
+	readOutcomes := s.state.ReadCarryOutcomes
+	if content.IsCarrier() && IsFilledPosition(position) {
+		readOutcomes = s.findFilledOutcomes
+	}
+	outcomes, err := readOutcomes(content, position)
 	return func(operationIndex int) bool { return outcomes.Get(operationIndex) == state.OutcomeAdded }, err
 }
 

@@ -157,7 +157,7 @@ func (s *Store) addFilledPack(record *mergelog.Record, fill *Fill, p *pack.Pack)
 		put(makeFilledBlockKey(hash.ID().HashPrefix()), encodeFilledBlock(hash.ID(), positions.First+uint64(i)))
 	}
 	fill.Positions.First, fill.ByteCount = positions.First, fill.ByteCount+uint64(len(encoded))
-	return nil
+	return s.addFilledCarriers(record, p, positions.First)
 }
 
 // fillFromStaging moves one staged pack into the fill of the hole that a state merge has just appended, so that a

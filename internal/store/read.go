@@ -17,19 +17,19 @@ func (s *Store) UnlockPositions() { s.switchMutex.RUnlock() }
 func (s *Store) FindVersions(key []byte) ([]Entry, error) { return s.state.FindVersions(key) }
 
 // FindVersionPositions returns the positions of the blocks that may have written or carried a version of key, which need not be live.
-// They may be in holes.
+// They may be in holes. A carrier is last, since it may lack the superseded versions.
 func (s *Store) FindVersionPositions(key []byte, version block.Version) ([]uint64, error) {
 	positions, err := s.state.FindPositionsByCheck(uint32(version.HashPrefix >> 32))
 	if err != nil {
 		return nil, err
 	}
-	if position, isCarried, err := s.state.FindCarrierPosition(key, version); err != nil {
+	if position, isFilled, err := s.FindFilledPosition(version); err != nil {
 		return nil, err
-	} else if isCarried && position < s.View().End {
+	} else if isFilled {
 		positions = append(positions, position)
 	}
-	position, isFilled, err := s.FindFilledPosition(version)
-	if isFilled {
+	position, isCarried, err := s.state.FindCarrierPosition(key, version)
+	if view := s.View(); isCarried && (position < view.End || view.Fills.ContainsFilled(&view.History, position)) {
 		positions = append(positions, position)
 	}
 	return positions, err

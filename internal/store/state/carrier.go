@@ -49,12 +49,16 @@ func makeCarriedVersionKey(key []byte, version block.Version) string {
 	return string(binary.BigEndian.AppendUint64(version.Append([]byte(keyspace.CarriedVersion)), xxhash.Sum64(key)))
 }
 
+// MakeCarriedVersionMutation returns the mutation that makes position the result of FindCarrierPosition.
+func MakeCarriedVersionMutation(key []byte, version block.Version, position uint64) mergelog.Mutation {
+	return mergelog.Mutation{Key: makeCarriedVersionKey(key, version), Value: codec.AppendUints(nil, position)}
+}
+
 // AppendMutations appends the mutations that store o, the outcomes of content at position.
 func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, content *block.Block, position uint64) []mergelog.Mutation {
 	for i := range content.Operations {
 		if content.IsCarrier() && o.Get(i) == OutcomeAdded {
-			key := makeCarriedVersionKey(content.Operations[i].Key, content.GetVersion(i, nil))
-			mutations = append(mutations, mergelog.Mutation{Key: key, Value: codec.AppendUints(nil, position)})
+			mutations = append(mutations, MakeCarriedVersionMutation(content.Operations[i].Key, content.GetVersion(i, nil), position))
 		}
 	}
 	if slices.ContainsFunc(o, func(outcome byte) bool { return CarryOutcome(outcome) != OutcomeAdded }) {
@@ -147,6 +151,7 @@ func (d *DB) ReadCarriedOrigins() (origins CarriedOrigins, err error) {
 }
 
 // FindCarrierPosition returns the log position of the carrier that has added a version of key. It may be in a hole, or not yet durable.
+// Without one, it returns that of the first filled carrier of the version, whose fill may have been dropped.
 func (d *DB) FindCarrierPosition(key []byte, version block.Version) (position uint64, found bool, err error) {
 	value, err := d.GetLatest(makeCarriedVersionKey(key, version))
 	return codec.NewReader(value).Uint(), value != nil, err
