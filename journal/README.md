@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Testing and measuring
 
 - [A deterministic simulator](simulator.md)
+- [An oracle that is told of no fork](simulator-oracle.md)
 - [Running the regression tests in CI, in less time](ci-time.md)
 - [Checking the promises from outside](checker.md)
 - [Auditing the promises](audit.md)

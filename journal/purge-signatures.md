@@ -33,6 +33,9 @@ A revocation does not invalidate a signature. An isolated relay purges as the ro
 The time limit is the greatest time of a purged tombstone, so one tombstone from a clock 100 years ahead made it useless for good. The simulator showed that, as versions lost under
 that limit in seeds with a clone and a wrong clock. A modified device could have done it on purpose. A relay now keeps a tombstone that is dated after its own clock.
 
+A count may be a clone's, so a receiver also takes a counted claim that exceeds its own time limit. The first form of that rule took every counted claim that the receiver's list lacked.
+That included each claim that two later ones had replaced, which a modified device could have repeated to the purger itself.
+
 ## What remains
 
 - A node that is not ready trusts its peers' purges, as it trusts their whole state.
