@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -105,7 +106,8 @@ func (r *Replica) markPinUnreadable(view *pinnedView) {
 // findPin returns the request's own view, or else the newest, or nil. isSuitable is false if a new one would be better.
 func (r *Replica) findPin(now time.Time, request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
 	current := r.store.View()
-	for _, view := range r.snapshotServer.pins {
+	// A repair changes the state and keeps the digest of the target, so several views may have that.
+	for _, view := range slices.Backward(r.snapshotServer.pins) {
 		if !view.isUsable() {
 			continue
 		}
@@ -113,7 +115,7 @@ func (r *Replica) findPin(now time.Time, request *wire.SnapshotOpen) (found *pin
 		if request.MaxBytes > 0 && view.View.End < current.End && (!view.isEstimated || view.digest != request.Digest) {
 			continue
 		}
-		if found = view; view.digest == request.Digest {
+		if found = cmp.Or(found, view); view.digest == request.Digest {
 			return view, true
 		}
 	}
