@@ -221,7 +221,11 @@ func (r *Replica) finishVerification(now time.Time, senderName string, baseEnd u
 		isRequestAnswered = v.attempt.requestCount > v.getPeer(senderName).servedCount && !result.HasRepaired
 		r.recordVerification(now, senderName, baseEnd, v.attempt)
 		v.retry.Reset()
-		v.restsUntil = now.Add(min(verificationRestFactor*now.Sub(v.attempt.startedAt), backoff.MaxConvergenceDelay))
+		startedAt := v.attempt.startedAt
+		if s := r.sessionsByName[senderName]; s != nil {
+			startedAt = getLatest(startedAt, s.lag.firstReceivedAt) // The wait for a reconnect is no work.
+		}
+		v.restsUntil = now.Add(min(verificationRestFactor*now.Sub(startedAt), backoff.MaxConvergenceDelay))
 	}
 	if result.PeerDiffers && !isRequestAnswered {
 		v.getPeer(senderName).isRequestDue = true

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -44,7 +45,9 @@ func (s *scenario) compareHistories() error {
 		if err := n.compareWithNeighbours(reachable.Difference(stored)); err != nil {
 			return err
 		}
-		if isComplete := stored.IsSuperSet(n.observed.visible); isComplete != (view.CountUnstored() == 0) {
+		// A hole without heads has versions that a verification has brought, whose blocks no hash leads to.
+		hasRepair := n.findDoubtfulBlocks().Any() && slices.ContainsFunc(view.Holes, func(hole store.Hole) bool { return len(hole.Heads) == 0 })
+		if isComplete := stored.IsSuperSet(n.observed.visible); isComplete != (view.CountUnstored() == 0) && (!isComplete || !hasRepair) {
 			return fmt.Errorf("I16: %s lacks %d merged blocks, and reports %d",
 				n.name, n.observed.visible.DifferenceCardinality(stored), view.CountUnstored())
 		}
