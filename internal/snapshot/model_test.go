@@ -453,7 +453,7 @@ func (m *model) converge() {
 			m.sync(m.members[index], m.members[index-1])
 			m.sync(m.members[index-1], m.members[index])
 		}
-		if m.describeViews() == before && !m.collectSkippedMarkers() {
+		if m.describeViews() == before {
 			m.checkFinalState(shown)
 			return
 		}
@@ -463,22 +463,6 @@ func (m *model) converge() {
 		}
 	}
 	m.t.Fatal("the replicas do not stop merging states")
-}
-
-// collectSkippedMarkers lets the retention of all markers pass, and reports whether there were any. A replica that has skipped
-// one purge by a false count and has merged a later one takes no marker of the first, so its peers differ from it until then.
-func (m *model) collectSkippedMarkers() (hasCollected bool) {
-	if !m.hasFalseCounts() || !slices.ContainsFunc(m.members, func(r *member) bool { return !slices.Equal(r.listVersions(), m.members[0].listVersions()) }) {
-		return false
-	}
-	for _, r := range m.members {
-		if purges := r.View().Purges; purges.CollectedEnd < purges.MergedEnd {
-			m.logf("%s collects all markers", r.name)
-			r.collectAll()
-			hasCollected = true
-		}
-	}
-	return hasCollected
 }
 
 func (m *model) countSnapshots() (snapshotCount uint64) {

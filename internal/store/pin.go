@@ -29,6 +29,7 @@ func (s *Store) NewPin() (*Pin, error) {
 	if err := s.syncThrough(view); err != nil {
 		return nil, errors.Join(err, pin.Close())
 	}
+	pin.FirstMarker = view.Purges.CollectedEnd
 	return &Pin{pin, view, s}, nil
 }
 

@@ -146,6 +146,37 @@ func (in *Installation) acceptsMarker(marker Entry) bool {
 	return !in.OmitsMarkers && m.remote.purges.Exist() && !m.local.countsBlock(marker.Dot, marker.Position) && !defect.IsEnabled(defect.NoMarkers)
 }
 
+// revivedVersion is a version for which isRevived holds.
+type revivedVersion struct {
+	Entry
+	content *Content
+}
+
+// isRevived reports whether only a marker supersedes a version of the peer, although the peer has merged that purge. The version has
+// then returned there after the collection of the marker, as one with an untrustworthy dot can, and the peer takes no marker back.
+func (in *Installation) isRevived(theirs Entry) bool {
+	m := &in.keys
+	isSuccessor := func(entry Entry) bool { return mayFollow(entry.Version, theirs.Version) }
+	return !in.OmitsMarkers && !in.HasEarlierTargets && !m.local.hasUnsharedCollectedPurge &&
+		in.Purges.Claims.GetTimeLimit() >= m.local.purges.Claims.GetTimeLimit() &&
+		!slices.ContainsFunc(m.local.entries, func(entry Entry) bool { return isSuccessor(entry) && (!entry.Purged || m.local.isUnshared(entry)) })
+}
+
+// takeRevivedVersions adds those of the current key, which collects all markers. The states would otherwise
+// differ until this replica collects them by itself, which a tablet that never prunes does not do.
+func (in *Installation) takeRevivedVersions() {
+	m := &in.keys
+	if len(m.revived) > 0 && len(m.added) == 0 {
+		for _, version := range m.revived {
+			m.added = append(m.added, version.Entry)
+			m.holdValue(valueChange{version.Version, version.content})
+		}
+		m.local.entries = slices.DeleteFunc(m.local.entries, func(entry Entry) bool { return entry.Purged })
+		in.result.HasRepaired, m.hasRevivals = true, true
+	}
+	m.revived = nil
+}
+
 // dropUnprovenNames keeps the peer's names that a version of joined or a claimed purge can have superseded. A marker alone proves nothing.
 func (m *keyMerger) dropUnprovenNames(joined []Entry) {
 	if len(joined) == 0 || !joined[0].Purged {
@@ -161,11 +192,11 @@ func (m *keyMerger) dropUnprovenNames(joined []Entry) {
 // mergePurges brings the summary in next, which has the merged heads, up to date.
 func (in *Installation) mergePurges(next *frontier.Frontier) {
 	added := in.keys.remote.purges.Claims
-	if len(added) == 0 {
-		return
+	if len(added) > 0 {
+		next.AddPurges(added)
 	}
 	// The new markers have the position start.End, which a collection during the installation may have passed.
-	if next.AddPurges(added); in.OmitsMarkers || next.Purges.CollectedEnd > in.start.End {
+	if in.keys.hasRevivals || len(added) > 0 && (in.OmitsMarkers || next.Purges.CollectedEnd > in.start.End) {
 		next.Purges.CollectAll()
 	}
 }

@@ -138,7 +138,7 @@ func (p *Pin) scanRanges(after, through []byte, maxCount int) (ranges []RangeDig
 		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, names.Close()) }()
-	scanner.IncludeMarkers(0)
+	scanner.IncludeMarkers(p.FirstMarker)
 	var sum uint64
 	for keyCount := 0; len(ranges) < maxCount; {
 		key, entries, err := scanner.Next()

@@ -17,6 +17,9 @@ import (
 // Pin keeps the state of one view readable. It references
 // the memtables and index files of that moment.
 type Pin struct {
+	// FirstMarker is the position below which markers are void. As in a join, those make no name valid in a digest.
+	FirstMarker uint64
+
 	db *DB
 	// generation is DB.generation at end.
 	end, generation uint64
