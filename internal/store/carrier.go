@@ -146,12 +146,36 @@ func (s *Store) changesState(carrier *block.Block) (bool, error) {
 	return false, nil
 }
 
+// omitPurgedOperations removes from a carrier without an origin dot the operations whose keys a purge may have removed. Neither a name nor a count
+// would stop them. It keeps those of this device, whose unsent writes of format 1 have no other way to the fleet. The caller holds commitMutex.
+func (s *Store) omitPurgedOperations(carrier *block.Block) error {
+	if !carrier.Origin.Dot.IsLegacy() || string(carrier.Author) == s.options.Author {
+		return nil
+	}
+	var kept []block.Operation
+	for i, operation := range carrier.Operations {
+		if s.frontier.Purges.MayHaveSuperseded(carrier.GetVersion(i, nil)) {
+			if live, err := s.state.FindCommittedVersions(operation.Key); err != nil {
+				return err
+			} else if len(live) == 0 {
+				continue
+			}
+		}
+		kept = append(kept, operation)
+	}
+	carrier.Operations = kept
+	return nil
+}
+
 // carryUnmerged commits those of carriers that change the state, and returns their number. The caller holds commitMutex.
 func (s *Store) carryUnmerged(carriers []*block.Block) (carriedCount int, err error) {
 	var selected []*block.Block
 	// A carrier may supersede a version that an earlier one adds.
 	isWritten := make(map[string]bool)
 	for _, carrier := range carriers {
+		if err := s.omitPurgedOperations(carrier); err != nil {
+			return 0, err
+		}
 		isNeeded := slices.ContainsFunc(carrier.Operations, func(operation block.Operation) bool { return isWritten[string(operation.Key)] })
 		if !isNeeded {
 			if isNeeded, err = s.changesState(carrier); err != nil {
