@@ -26,7 +26,13 @@ func (r *replica) writeBlock(writer block.Writer, sequence, timeMillis uint64, k
 	for _, entry := range slices.Backward(live) {
 		operation.Supersedes = append(operation.Supersedes, entry.Version)
 	}
-	content := block.Block{Dot: block.Dot{Writer: writer, Sequence: sequence}, Time: timeMillis, Author: []byte("writer"), Operations: []block.Operation{operation}}
+	r.mergeOperation(block.Dot{Writer: writer, Sequence: sequence}, timeMillis, operation)
+}
+
+// mergeOperation merges a block with dot above the heads.
+func (r *replica) mergeOperation(dot block.Dot, timeMillis uint64, operation block.Operation) {
+	r.t.Helper()
+	content := block.Block{Dot: dot, Time: timeMillis, Author: []byte("writer"), Operations: []block.Operation{operation}}
 	parents := store.ListLinks(r.View().Heads)
 	hash, err := new(block.Encoder).HashWithParents(&content, parents)
 	requireNoError(r.t, err)
