@@ -16,8 +16,9 @@ const ForgetStepKeys = 128 << 10
 // freeBytesPerRemoval ends a call of ForgetSuperseded early on a low disk, since a removal takes space until a compaction.
 const freeBytesPerRemoval = 256
 
-// ForgetSuperseded visits the next keys after startAfter. It removes their void markers, all but their newest names, and every
-// name of a key that then has no entry. lastKey is nil after the last key. The caller runs it on the goroutine that commits installations.
+// ForgetSuperseded visits the next keys after startAfter. It removes their void markers, every name of a key that then has no entry,
+// and, if the log is pruned, all but their newest names.
+// lastKey is nil after the last key. The caller runs it on the goroutine that commits installations.
 func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) {
 	reader, err := s.newKeyReader(startAfter)
 	if err != nil {
@@ -47,7 +48,10 @@ func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) 
 			lastKey, kept = append(lastKey[:0], key...), slices.DeleteFunc(entries, isVoid)
 		}
 		if bytes.Equal(namedKey, lastKey) {
-			changeCount += writer.Forget(reader.names, namedKey, kept)
+			// Names are small beside a whole history, and decide for the peers that have forgotten them.
+			if len(kept) == 0 || reader.view.GetPrunedEnd() > 0 {
+				changeCount += writer.Forget(reader.names, namedKey, kept)
+			}
 			namedKey = reader.names.FindKeyAfter(namedKey)
 		}
 		if hasEntries {
