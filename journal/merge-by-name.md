@@ -52,6 +52,7 @@ A blind merge cannot update a digest. So a digest is a sum over ranges of 1,024 
 | A node that falsely counted a purge's dot never took its marker. | A purge is new if the node lacks its signed claim. One that a later claim replaces can still be skipped. |
 | The ingest took the child of a new block for new, so a late ancestor made its merged descendants merge again. | A store with holes looks up each block whose dot it counts. |
 | A block merged after a repair had installed its version. A write in the same memtable then cancelled it without a deletion, and the installed entry stayed without its value. | Such a block looks up its versions, like a carrier. |
+| The digest scan applied the names below a void marker, and the join did not, so one version was removed and fetched in turn. | Both ignore that marker. |
 | A verification that had changed its sender counted as complete. | It is repeated in the background. |
 
 ## What was given up

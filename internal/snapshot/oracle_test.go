@@ -189,12 +189,12 @@ func (o *oracle) listVersions(history *blockSet) (versions []oracleVersion) {
 	return versions
 }
 
-// findDoubtfulBlocks returns the blocks that a count may cover although they are not merged: those with the zero dot,
+// findDoubtfulBlocks returns the blocks that a count may cover although they are not merged: those with the zero dot and their carriers,
 // the branches of each writer that has given one dot to two blocks, and the ancestors that only some of its branches have.
 func (o *oracle) findDoubtfulBlocks() *blockSet {
 	doubtful, isUsed := &blockSet{}, make(map[block.Dot]bool)
 	for _, repeated := range o.blocks {
-		if repeated.Dot.IsLegacy() {
+		if repeated.Dot.IsLegacy() || repeated.IsCarrier() {
 			doubtful = doubtful.unite(makeSet([]*oracleBlock{repeated}))
 		} else if isUsed[repeated.Dot] {
 			branches, common := &blockSet{}, makeSet(o.blocks)

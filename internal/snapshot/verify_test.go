@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -116,5 +117,27 @@ func BenchmarkVerification(b *testing.B) {
 			_, size := r.verifyState(r)
 			b.ReportMetric(float64(size), "B/verification")
 		})
+	}
+}
+
+// The holder's count of a clone covers the delete and the purge, so its value returns. A scan must not undo that repair, or it would repeat.
+func TestScanIgnoresTheNamesBelowAVoidMarker(t *testing.T) {
+	t.Parallel()
+	relay := openFounder(t, "relay")
+	relay.writeKeys(purgeTestKeyCount, false, 100)
+	holder, writer := relay.clone("holder"), relay.View().Heads[0].Dot.Writer
+	for sequence := uint64(3); sequence <= 5; sequence++ {
+		holder.writeBlock(writer, sequence, sequence, "other", "other")
+	}
+	relay.writeKeys(purgeTestKeyCount, true, 200)
+	relay.purgeAll()
+	prefix, err := relay.ReadPrefix(relay.View().End)
+	requireNoError(t, errors.Join(err, relay.CollectMarkers(prefix)))
+	relay.pull(holder)
+	relay.verifyState(holder)
+	before := relay.listVersions()
+	relay.scanState()
+	if requireEqualLines(t, relay.name, relay.listVersions(), before); !relay.hasValue("value of relay") {
+		t.Errorf("the versions are %q, expected the holder's value", before)
 	}
 }
