@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A tablet that writes, makes a backup, writes again, is killed and then loses its last log segment must count every lost write in lost_blocks.
+"""A tablet that writes, makes a backup, writes again, is killed and then loses its last log segment must lose no write, since its journal has them.
 
 TEST_CONTROL=1 makes no backup.
 """
@@ -29,5 +29,4 @@ link.set_enabled(True)
 tablet.start()
 wait_for_convergence([relay, tablet])
 lost_count, reported_count = sum(tablet.get(key)[0] == 404 for key in KEYS), tablet.get_status()["lost_blocks"]
-require(lost_count > 0, "set-up: no write is lost")
-finish_check([] if lost_count == reported_count else [f"the tablet has lost {lost_count} writes and reports lost_blocks={reported_count}"])
+finish_check([] if lost_count == reported_count == 0 else [f"the tablet has lost {lost_count} writes and reports lost_blocks={reported_count}"])

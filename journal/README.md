@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Disks that never fill for good](disk-space.md)
 - [The only copy of a write](second-copies.md)
 - [Which of my writes has nobody else?](outbox.md)
+- [A journal of a device's own blocks](own-blocks.md)
 - [A block that nobody has](lost-blocks.md)
 - [When may a replaced disk serve?](replaced-disks.md)
 - [Contact rows in place of the upload barrier](contact-rows.md)

@@ -35,6 +35,8 @@ type Progress struct {
 	LastNumber uint64
 	// PeerNumber is the highest confirmation, and RelayNumber the highest of a relay.
 	PeerNumber, RelayNumber uint64
+	// Revision changes when the same counts may prove more: after MarkCarried and Restore.
+	Revision uint64
 	// RemovedNumber is the highest one that has left the journal after its confirmation.
 	RemovedNumber uint64
 	// UnreplicatedCount is the number of blocks above PeerNumber, and UnrelayedCount that above RelayNumber. Both omit carried runs.
@@ -46,7 +48,7 @@ func (j *Journal) GetProgress() *Progress { return j.progress.Load() }
 
 // updateProgress needs mutex.
 func (j *Journal) updateProgress() {
-	progress := &Progress{LastNumber: j.getLastNumber(), RemovedNumber: j.removedEnd}
+	progress := &Progress{LastNumber: j.getLastNumber(), RemovedNumber: j.removedEnd, Revision: j.revision}
 	if len(j.runs) > 0 {
 		progress.Last = j.runs[len(j.runs)-1].Last
 	}

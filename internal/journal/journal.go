@@ -46,6 +46,7 @@ type Journal struct {
 	mutex sync.Mutex
 	record
 	confirmations map[string]Confirmation
+	revision      uint64
 	// pending are the added packs that no segment has yet.
 	pending []*pack.Pack
 	// recent has the last added blocks, oldest first.

@@ -209,6 +209,7 @@ func (j *Journal) MarkCarried(writer block.Writer) error {
 	set := func(end uint64) {
 		if index >= 0 && index < len(j.runs)-1 {
 			previous, j.runs[index].CarriedEnd = j.runs[index].CarriedEnd, end
+			j.revision++
 		}
 	}
 	err := j.changeRecord(func() { index = j.findRun(writer); set(j.getLastNumber()) }, func() { set(previous) })

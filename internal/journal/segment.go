@@ -173,6 +173,8 @@ func (j *Journal) Restore(packs []*pack.Pack) error {
 	}
 	j.mutex.Lock()
 	j.segments = append(j.segments, added)
+	j.revision++
+	j.updateProgress()
 	j.mutex.Unlock()
 	j.recordFile.Update(j.encodeRecord())
 	return nil

@@ -139,3 +139,23 @@ func TestRelayCountsThePartOfAnUploadThatItHas(t *testing.T) {
 			link.offer.latest.UnreplicatedBlocks, report)
 	}
 }
+
+// The peer counts the block after the carriers before the mark is saved, and then has no new count to announce.
+func TestCountsAreRequestedAgainOnceARunIsCarried(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("intact", 1)
+	destroyed := block.Ref{ID: block.ID{1}, Dot: tablet.readLink(1).Dot}
+	destroyed.Dot.Sequence++
+	tablet.restart()
+	tablet.store.GetJournal().Extend(destroyed)
+	tablet.write("carrier", 1)
+	network.connect(tablet, relay)
+	network.runFor(3 * time.Second)
+	if !relay.hasKey("carrier/0") || tablet.countUnreplicated() == 0 {
+		t.Fatal("expected that the relay has the last block, and that the destroyed one delays its confirmation")
+	}
+	requireNoError(t, tablet.store.GetJournal().MarkCarried(destroyed.Dot.Writer))
+	network.runUntil(3*time.Second, "the last block is confirmed", func() bool { return tablet.countUnreplicated() == 0 })
+}
