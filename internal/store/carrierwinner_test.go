@@ -100,3 +100,23 @@ func TestCarrierChangesNoContentOfALiveVersion(t *testing.T) {
 		}
 	}
 }
+
+// The original is live until a digest scan finds its name, and one run of the value copier has its removal and its value.
+func TestVersionThatMergesAfterItsNameStaysReadable(t *testing.T) {
+	h := newHistory(t)
+	original := h.add(t, block.Block{Time: 10, Author: []byte("other"), Operations: []block.Operation{{Key: []byte("key"), Value: []byte("first")}}}, h.blocks[0].hash)
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	s.deliver(h.blocks[:1], 1)
+	superseded := []block.Version{original.GetVersion(0, &original.hash)}
+	s.deliverAboveHeads(1, makeTestCarrier(block.Version{Time: 20}, block.Dot{}, block.Operation{Value: []byte("second"), Supersedes: superseded}))
+	requireNoError(t, s.Checkpoint())
+	s.deliver(h.blocks[1:], 1)
+	requireNoError(t, errors.Join(s.Sync(), s.flushToIndex()))
+	s.pruneAll()
+	s.reopen()
+	live, err := s.FindVersions([]byte("key"))
+	for requireNoError(t, err); len(live) > 0; live = live[1:] {
+		_, err := s.ReadContent([]byte("key"), live[0])
+		requireNoError(t, err)
+	}
+}

@@ -93,7 +93,8 @@ func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uin
 	}
 }
 
-func (r *valueRun) writeTo(run *index.Run) {
+// writeTo calls isLive only for a version that has merged after its removal.
+func (r *valueRun) writeTo(run *index.Run, isLive func(key []byte, version block.Version) bool) {
 	var key []byte
 	var changes []valueChange
 	for order := sortByKey(0, len(r.changes), r.getKey); len(order) > 0; {
@@ -110,6 +111,10 @@ func (r *valueRun) writeTo(run *index.Run) {
 			for count < len(rest) && rest[count].version == first.version {
 				count++
 			}
+			// Such a version is live until a digest scan, if a checkpoint has separated the two.
+			if last := rest[count-1]; first.contentSize == 0 && last.contentSize > 0 && first.offset < last.offset && isLive(userKey, last.version) {
+				first = last
+			}
 			key = keyspace.AppendVersionKey(key[:0], keyspace.Value, userKey, first.version)
 			if first.contentSize > 0 && first.contentSize != deadContentSize {
 				run.Put(key, r.data[first.offset+first.keySize:][:first.contentSize])
@@ -119,6 +124,12 @@ func (r *valueRun) writeTo(run *index.Run) {
 			rest = rest[count:]
 		}
 	}
+}
+
+// mayBeLive is true after a failed read.
+func (d *DB) mayBeLive(key []byte, version block.Version) bool {
+	live, err := d.FindVersions(key)
+	return err != nil || slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version })
 }
 
 // GetCopiedEnd returns the log position up to which values are copied.
@@ -166,7 +177,7 @@ func (d *DB) CopyValues() error {
 	}
 	deletedBytes := d.estimateDeletedBytes(&d.values.run)
 	run := d.index.NewRun("values")
-	d.values.run.writeTo(run)
+	d.values.run.writeTo(run, d.mayBeLive)
 	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(position, d.values.firstSkipped.Load()))
 	if err := run.Commit(); err != nil {
 		return err
