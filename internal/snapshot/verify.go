@@ -296,8 +296,8 @@ func (d *Download) compareListing(peer *store.Snapshot, chunk *Chunk) error {
 		}
 		switch {
 		case isExplained || err != nil:
-		case len(versions) > 0:
-			d.queueKey(expected.key)
+		case len(versions) > 0, slices.ContainsFunc(expected.local, func(entry store.Entry) bool { return entry.Purged }):
+			d.queueKey(expected.key) // A local marker makes the sender's names valid, also if the sender has no version.
 		default:
 			if absent.addVersion(store.SnapshotVersion{Key: expected.key}); absent.isFull(pack.TargetBytes) {
 				err = storeAbsentKeys()

@@ -24,8 +24,8 @@ func TestRegisteredTabletMayAcceptAGapOnlyAtACloneThatCannotKnowIt(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			w, original := newWorld(1, nil), &node{}
 			w.model = newModel()
-			w.model.addTestWrite(1, block.Dot{Writer: 7, Sequence: 1}, nil)
-			withheld := w.model.addTestWrite(2, block.Dot{Writer: 7, Sequence: 2}, nil)
+			first := w.model.addTestWrite(1, block.Dot{Writer: 7, Sequence: 1}, nil)
+			withheld := w.model.addTestWrite(2, block.Dot{Writer: 7, Sequence: 2}, first)
 			n := &node{world: w, isRegistered: true, process: &process{view: &store.View{}}}
 			n.previousHistoryByReceiver = make(map[*process]*bitset.BitSet)
 			peer := &process{node: &node{world: w, clonedFrom: []*node{original}}}
