@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 	"weak"
 
@@ -88,6 +89,9 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 	var cursor watchCursor
 	_, err := fmt.Sscanf(text, watchCursorFormat,
 		&cursor.timeline, &cursor.position, &cursor.operation, &cursor.purges.firstPosition, &cursor.purges.maxTime)
+	if earlierText, _, _ := strings.Cut(cursor.String(), "."); text == earlierText {
+		return cursor, fmt.Errorf("%w: it is from an earlier release", ErrCursorExpired)
+	}
 	if err != nil || cursor.String() != text || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
 	}

@@ -44,6 +44,9 @@ The format file has revision 0 meanwhile, and a checksum: without one, a flipped
 
 A peer can count the heads of a hole and lack its format 1 versions. So a rebuild retains such an index until it has carried them.
 
+One verification at the upgrade was not enough. In the scenario `upgrade`, the relays of the later half brought format 1 writes that needed no carrier, and two tablets lacked them for as long as
+the load lasted. A store with a hole now requires a verification whenever it merges a block with an unknown parent of format 1.
+
 ## Limits
 
 - Peers do not detect an old disk image of a format 1 dataset whose first start is its upgrade, since that start raises the epoch.

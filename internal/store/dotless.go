@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -29,6 +31,22 @@ func (s *Store) RecordDotlessVerification() error {
 	return s.withCommitLock(func() error {
 		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{frontier.MakeDotlessMutation(false)}}, nil)
 	})
+}
+
+// requireVerificationForParents adds RequireVerification to record if a hole covers one of its parents by the zero dot alone.
+// That parent may be new, as when a relay is upgraded after others, and under constant writes no digest would show it.
+// The caller holds commitMutex.
+func (s *Store) requireVerificationForParents(record *mergelog.Record) {
+	if record.IsLocal || !s.frontier.CoversZeroDot() {
+		return
+	}
+	for i, position := range record.Merged.ExternalPositions {
+		if position == unknownPosition && record.Merged.Dots[i].IsLegacy() {
+			record.Mutations = append(record.Mutations, mergelog.Mutation{Key: keyspace.Setting + verificationSetting, Value: codec.AppendUints(nil, 0)})
+			s.verification.isRequiredByMerge.Store(true)
+			return
+		}
+	}
 }
 
 // restageForHole has the staged blocks ingested again, if they may be or wait for blocks that a hole now covers by their zero dot.

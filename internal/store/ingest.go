@@ -104,6 +104,7 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 // commitMerge is commit for a record that may merge blocks.
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
+		s.requireVerificationForParents(record)
 		if !record.IsLocal && source == nil {
 			record.HasSalvagedWrites = s.markUnlistedBlocks(record) || s.hasUnconfirmedWrite(record.Merged)
 		}

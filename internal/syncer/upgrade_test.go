@@ -231,3 +231,23 @@ func TestFormat1HeadInAHoleIsJoined(t *testing.T) {
 	network.maintainFor(time.Minute)
 	tablet.requireStateOf(relay, "parent", "child")
 }
+
+// The other relay has confirmed the late relay's write under the first release, so no carrier repeats it.
+func TestFormat1WriteOfALateRelayReachesAVerifiedTabletUnderWrites(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, late := network.addNode("relay", true), network.addNode("late", true)
+	relay.writeLegacy("shared", 10)
+	late.copyLog(relay)
+	late.writeLegacy("late", 11)
+	relay.joinLegacyHeads()
+	late.joinLegacyHeads()
+	tablet := network.addNodeFromState("tablet", relay)
+	network.connect(tablet, relay)
+	network.maintainFor(time.Minute)
+	network.connect(late, relay)
+	network.maintainUntil(time.Minute, "the tablet has the late relay's write", func() bool {
+		relay.write("busy", 1)
+		return tablet.hasKey("late")
+	})
+}

@@ -248,7 +248,9 @@ func (r *runner) importChain(ctx context.Context, s stepRun, n *node) error {
 		for keyCount := int(cmp.Or(s.Keys, s.Blocks)); first < last; {
 			count := min(last-first, keyCount-first%keyCount)
 			keyIndex := firstKeyIndex + first%keyCount
-			if err := n.api.importKeys(ctx, newGenerator(r.Scenario, uint64(keyIndex), 1, first/keyCount), keyIndex, count, 1, first >= keyCount); err != nil {
+			// An earlier release always overwrites, and refuses the parameter.
+			overwrites := first >= keyCount && n.process.Config.Binary == r.Binary
+			if err := n.api.importKeys(ctx, newGenerator(r.Scenario, uint64(keyIndex), 1, first/keyCount), keyIndex, count, 1, overwrites); err != nil {
 				return err
 			}
 			event := record.Event{Kind: record.KindImport, Node: n.Name, Count: uint64(count)}
