@@ -89,10 +89,12 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 	var cursor watchCursor
 	_, err := fmt.Sscanf(text, watchCursorFormat,
 		&cursor.timeline, &cursor.position, &cursor.operation, &cursor.purges.firstPosition, &cursor.purges.maxTime)
-	if earlierText, _, _ := strings.Cut(cursor.String(), "."); text == earlierText {
-		return cursor, fmt.Errorf("%w: it is from an earlier release", ErrCursorExpired)
-	}
-	if err != nil || cursor.String() != text || cursor.operation < 0 {
+	// The cursor of an earlier release ends before the purges.
+	if earlierText, _, _ := strings.Cut(cursor.String(), "."); text == earlierText && cursor.operation >= 0 {
+		if view.Purges.Exist() {
+			return cursor, fmt.Errorf("%w: it is from an earlier release, and does not record the purges that the watch has passed", ErrCursorExpired)
+		}
+	} else if err != nil || cursor.String() != text || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
 	}
 	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < view.Horizon.End {
