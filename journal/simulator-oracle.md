@@ -31,6 +31,9 @@ Three checks replace the excuses, and each is about versions, not keys:
 | 292 | An author that had merged its clone's block found that hash in its log, and counted its own writes as replicated. | A confirmation needs a position among the writer's own blocks. |
 | 33 | A verification took one round trip for each differing range, and 150 ranges exceeded 60 s. | One request for many ranges |
 | 245 | Two relays verified each other's old pinned views for ever, since each attempt kept those views pinned. | A view that is behind serves new verifications for 10 s. |
+| 309 | A resumed verification got the oldest view with its digest, from before a repair. The rest after it included the wait for a reconnect. | The newest view; the rest counts one connection. |
+| 129 | A purged version returned on a relay, and a tablet that still had the marker refused it for good. | That tablet takes it, and collects its markers. |
+| 922 | A prune made a count cover a missing block, which then neither arrived nor caused a state merge. | A missing block counts as absent. |
 | 345 | The rest after a round of purges included the wait for the verification, so purges stopped for minutes without any fault. | The rest counts only the scan. |
 
 Reading the fix of a model failure found one more: a claim that two later purges had replaced passed for new, so a modified device could have repeated it to every node.

@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/download"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -93,7 +94,13 @@ func (s *Session) isUndelivered(now time.Time, ref block.Ref, deadline time.Time
 		return false
 	}
 	// The peer's report of a block that has arrived lasts until the next updateAwaited.
-	return !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) }) && !r.isStored(ref)
+	return !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) }) && r.isAbsent(ref)
+}
+
+// isAbsent reports whether ref is not stored. A missing block can count as stored once this node has pruned a clone's block with a
+// later dot. Only the state merge then merges the staged blocks above it.
+func (r *Replica) isAbsent(ref block.Ref) bool {
+	return !r.isStored(ref) || slices.ContainsFunc(r.store.Tips().Missing, func(missing store.MissingBlock) bool { return missing.Hash.ID() == ref.ID })
 }
 
 // awaitsRelayBacklog reports whether another relay's backlog may still delay a state merge whose grace period ended at deadline.

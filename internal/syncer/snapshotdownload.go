@@ -176,7 +176,7 @@ func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bo
 	r.mutex.Lock()
 	gaps, verifiedName := r.listReplacedGaps(), s.getVerifiedName()
 	r.mutex.Unlock()
-	areGapsFilled := len(gaps) > 0 && !slices.ContainsFunc(gaps, func(ref block.Ref) bool { return !r.isStored(ref) })
+	areGapsFilled := len(gaps) > 0 && !slices.ContainsFunc(gaps, r.isAbsent)
 	switch isMerged := r.areMerged(block.ListRefs(chunk.Target.Heads)); {
 	case verifiedName != "" && !isMerged:
 		return r.snapshotClient.Leave, nil // Its last blocks are in flight, and the next attempt gets the same view.
