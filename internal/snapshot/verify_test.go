@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/state"
 )
@@ -139,5 +140,26 @@ func TestScanIgnoresTheNamesBelowAVoidMarker(t *testing.T) {
 	relay.scanState()
 	if requireEqualLines(t, relay.name, relay.listVersions(), before); !relay.hasValue("value of relay") {
 		t.Errorf("the versions are %q, expected the holder's value", before)
+	}
+}
+
+// A count of a clone covers the delete, so the tablet merges its purge above the value. The relay still has the value's name.
+func TestVerificationRemovesAValueWhoseSkippedDeleteIsPurged(t *testing.T) {
+	t.Parallel()
+	relay := openFounder(t, "relay")
+	relay.writeBlock(otherWriter, 1, 1, "order", "deleted")
+	clone := relay.clone("clone")
+	clone.writeBlock(forkedWriter, 1, 2, "other", "other")
+	tablet := clone.copyPruned("tablet")
+	live, err := relay.FindVersions([]byte("order"))
+	requireNoError(t, err)
+	relay.mergeOperation(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, block.Operation{Key: []byte("order"), Deleted: true, Supersedes: []block.Version{live[0].Version}})
+	relay.pull(clone)
+	operations, _, err := relay.FindPurges(nil, relay.View().End)
+	requireNoError(t, errors.Join(err, relay.Write(&store.Write{Author: relay.name, Operations: operations, PurgeSigner: purgeprooftest.Signer{IsRelay: true}})))
+
+	tablet.pull(relay)
+	if tablet.verifyState(relay); tablet.hasValue("deleted") {
+		t.Errorf("the versions are %q, expected none of the purged key", tablet.listVersions())
 	}
 }
