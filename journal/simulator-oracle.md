@@ -42,4 +42,5 @@ Reading the fix of a model failure found one more: a claim that two later purges
 
 - Eleven of the first 60 seeds failed in the check of `merged_blocks`, which is now the sum of the counts. That was the check's error.
 - The set-up put format 1 blocks above carriers, which no release can write. A count covers the zero dot, so a snapshot then dropped a head with 307 trustworthy ancestors.
+- Two defects no longer cause a violation that the seeds reach, and were removed. A base that the sender lacks is now verified like any other difference. A scan that ignores names is repaired by the verification with a peer.
 - The first limit for revived versions was too narrow. If a purge costs a doubtful version, the version that it had superseded returns too.

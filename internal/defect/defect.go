@@ -48,14 +48,12 @@ const (
 	DiscardDownload        Name = "discard-download"         // A restart removes a snapshot download.
 	KeepSupersededVersions Name = "keep-superseded-versions" // A state merge removes no local version.
 	DropConcurrentVersions Name = "drop-concurrent-versions" // A state merge removes the local versions that the sender has not seen.
-	UnprovenBase           Name = "unproven-base"            // A pruned prefix that splits a state merge serves as a base, and nothing checks it.
 	ForgetPrunedBlocks     Name = "forget-pruned-blocks"     // A pruned block counts as not merged.
 	NoNames                Name = "no-names"                 // A block merge keeps no name of a superseded version.
 	AbsenceDeletes         Name = "absence-deletes"          // A state merge removes each version that the other side counts and lacks.
 	NoFloor                Name = "no-floor"                 // Names are forgotten without a floor.
 	NoRangeDigests         Name = "no-range-digests"         // A state merge is not verified before its installation.
 	NoStateDigest          Name = "no-state-digest"          // No verification runs in the background.
-	ScanIgnoresNames       Name = "scan-ignores-names"       // A version that merges after its name stays live.
 	NoHoleFilling          Name = "no-hole-filling"          // A relay that keeps all history leaves its holes empty.
 	SpreadWrongClock       Name = "spread-wrong-clock"       // One key's future time becomes that of its whole batch.
 	NoReissue              Name = "no-reissue"               // The writes above a destroyed one are dropped.

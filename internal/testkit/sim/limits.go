@@ -150,8 +150,8 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		// A dictionary has a fixed size, and a compact pack is smaller than the pack.
 	case strings.HasPrefix(typeName, "simplelru.LRU"):
 		c.checkLength(value.FieldByName("items"), name)
-	case typeName == "pack.Pack", typeName == "mergelog.Pack", typeName == "index.DB", !strings.Contains(structType.PkgPath(), "/dagkv/"):
-		// The decoder limits a pack, and Pebble has its own goroutines.
+	case typeName == "pack.Pack", typeName == "snapshot.Request", typeName == "mergelog.Pack", typeName == "index.DB", !strings.Contains(structType.PkgPath(), "/dagkv/"):
+		// The decoder limits a pack and a request, and Pebble has its own goroutines.
 	default:
 		for i := range structType.NumField() {
 			c.visitValue(value.Field(i), typeName+"."+structType.Field(i).Name)
