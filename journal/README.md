@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Disks that never fill for good](disk-space.md)
 - [The only copy of a write](second-copies.md)
 - [Which of my writes has nobody else?](outbox.md)
+- [A journal of a device's own blocks](own-blocks.md)
 - [A block that nobody has](lost-blocks.md)
 - [When may a replaced disk serve?](replaced-disks.md)
 - [Contact rows in place of the upload barrier](contact-rows.md)
@@ -88,6 +89,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Testing and measuring
 
 - [A deterministic simulator](simulator.md)
+- [An oracle that is told of no fork](simulator-oracle.md)
 - [Running the regression tests in CI, in less time](ci-time.md)
 - [Checking the promises from outside](checker.md)
 - [Auditing the promises](audit.md)
