@@ -286,3 +286,16 @@ func TestWritesThatAnEarlierReleaseHasReissuedAreNotCarried(t *testing.T) {
 		f.store.requireVersionCount(key, expected)
 	}
 }
+
+func TestDestroyedLastWriteIsReportedAfterAPowerLoss(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(100, 100)
+	f.disk = cloneDurably(t, f.disk)
+	f.destroyEverywhere(f.history.blocks[2].Operations[0].Value[:32], 0)
+	s := openTestStore(t, makeTestOptions(f.disk, 1000))
+	requireNoError(t, s.AcknowledgeRebuild())
+	s.reopen()
+	if s.carry(); s.GetLoss().LostCount != 1 {
+		t.Errorf("GetLoss = %+v, expected 1 lost block", s.GetLoss())
+	}
+}

@@ -120,6 +120,13 @@ func (s *Store) isOwn(content *block.Block) bool {
 
 func (s *successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(content) }
 
+func (s *successor) ExtendJournal(last block.Ref) {
+	if !last.Dot.IsLegacy() {
+		s.journal.Extend(last)
+		s.own.areMerged.Store(false)
+	}
+}
+
 func (s *successor) HasRoom(byteCount int64) bool {
 	return s.MeasureSpace().Subtract(byteCount).GetLevel() == SpaceAmple
 }

@@ -32,6 +32,8 @@ type logFile struct {
 	// firstUnmerged is the first block of StatusUnmerged, or zero. The merge is repeated once its firstParents are merged.
 	firstUnmerged block.Ref
 	firstParents  []block.Ref
+	// damagedLocal has the last block of each local record of which only a header is intact.
+	damagedLocal []block.Ref
 	// wasSpaceLow says that the merge may have left out blocks for lack of space.
 	wasSpaceLow bool
 	// tips are the unsafe blocks without an unsafe child in the file.
@@ -115,6 +117,7 @@ func (f *logFile) visitPacks(ctx context.Context, visit func(*mergelog.Pack) err
 		for {
 			record, err := records.Next()
 			if record == nil || err != nil || ctx.Err() != nil {
+				f.damagedLocal = records.DamagedLocal
 				return errors.Join(err, ctx.Err())
 			}
 			p := record.Merged
@@ -150,6 +153,13 @@ func (f *logFile) merge(ctx context.Context, successor Successor) error {
 		})
 	}); err != nil {
 		return err
+	}
+	// The journal takes a damaged last frame for a torn one, so this header may be the only trace of a write. It stays until the carry.
+	if f.files.FS.PathBase(f.files.Path) == layout.LogDirectoryName {
+		for _, last := range next.damagedLocal {
+			successor.ExtendJournal(last)
+			isJournaled = true
+		}
 	}
 	// A later record of the file may have supplied the parents. A merge without progress must not repeat itself.
 	if areMerged, _ := successor.AreMerged(next.firstParents); areMerged && successor.LatestEnd() == end {

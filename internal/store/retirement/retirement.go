@@ -43,6 +43,8 @@ type Successor interface {
 	Merge(p *pack.Pack, isStaging bool) ([]BlockStatus, error)
 	// MergeJournal does the same for the blocks of the journal, durably.
 	MergeJournal() error
+	// ExtendJournal records that this device has written last, so that CarryJournal reports it if it is destroyed.
+	ExtendJournal(last block.Ref)
 	// Carry writes carriers for the blocks of p that would change the state, and returns their number.
 	Carry(p *pack.Pack) (carriedCount int, err error)
 	// CarryVersions is Carry for the versions of an index.

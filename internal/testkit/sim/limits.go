@@ -34,6 +34,7 @@ var lengthLimits = map[string]int{
 	"journal.Journal.recent":          4096,
 	"journal.Journal.lastRead":        4096,
 	"frontier.Local.Spans":            4096,
+	"store.View.localSpans":           4096,
 	"transfer.packCache.entries":      2048,
 	"wire.Query.Refs":                 1024,
 	"pack.dotEncoder.lastSequences":   maxStreamWriters,
