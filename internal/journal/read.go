@@ -215,13 +215,3 @@ func (j *Journal) checkSegment(checked *segment) error {
 	return fmt.Errorf("%w: %s cannot be written again", ErrDamaged, checked.getName())
 }
 
-// MeasureFiles returns the size of the segments.
-func (j *Journal) MeasureFiles() (byteCount int64) {
-	names, _ := j.fileSystem.List(j.directory) // An unreadable directory counts as empty.
-	for _, name := range names {
-		if info, err := j.fileSystem.Stat(j.getPath(name)); err == nil {
-			byteCount += info.Size()
-		}
-	}
-	return byteCount
-}

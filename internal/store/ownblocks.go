@@ -215,11 +215,14 @@ func (s *Store) CarryJournal() error {
 	}
 	var loss Loss
 	var writers []block.Writer
+	var hasLostAncestor bool
 	generation := s.View().Generation
 	for _, run := range unmerged {
 		if err := s.carrySpan(run.getSpan(), generation, func(carriers []*block.Block) error {
 			carriedCount, err := s.carryUnmerged(carriers)
 			loss.ReissuedCount += uint64(carriedCount)
+			// A clone's count also keeps blocks from merging whose ancestors are intact.
+			hasLostAncestor = hasLostAncestor || carriedCount > 0 && run.countedCount < run.Last.Dot.Sequence
 			return err
 		}); err != nil {
 			return err
@@ -233,11 +236,12 @@ func (s *Store) CarryJournal() error {
 			}
 		}
 	}
-	if loss.ReissuedCount > 0 {
+	if hasLostAncestor {
 		s.options.Logger.Warn("local writes had an ancestor that no peer in reach has, and were written again", "reissued", loss.ReissuedCount)
 	}
 	// A carrier without a report would hide that its write follows one that is gone.
-	if loss.LostCount = max(loss.LostCount, min(loss.ReissuedCount, 1)); loss != (Loss{}) {
+	if hasLostAncestor || loss.LostCount > 0 {
+		loss.LostCount = max(loss.LostCount, 1)
 		if err := s.recordLoss(loss); err != nil {
 			return err
 		}
