@@ -28,7 +28,7 @@ class UploadOnlyLink(Link):
 def damage_all_copies(node: Node, marker: bytes) -> int:
     """Flips one bit in each instance of marker in log/ and copies/, and returns their count."""
     damaged_count = 0
-    for path in glob.glob(f"{node.data_directory}/log/*") + glob.glob(f"{node.data_directory}/copies/*"):
+    for path in list_block_files(node):
         with open(path, "r+b") as file:
             content, offset = file.read(), -1
             while (offset := content.find(marker, offset + 1)) >= 0:

@@ -52,15 +52,17 @@ func (f indexFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // watchedFS reports every failed read, which the reader of a closed index may take for damage.
 type watchedFS struct {
 	vfs.FS
-	report func()
+	report func(error)
 }
 
 // WatchReadErrors returns fileSystem, and calls report when a listing, an Open or a read fails on a file that exists.
-func WatchReadErrors(fileSystem vfs.FS, report func()) vfs.FS { return watchedFS{fileSystem, report} }
+func WatchReadErrors(fileSystem vfs.FS, report func(error)) vfs.FS {
+	return watchedFS{fileSystem, report}
+}
 
 func (f watchedFS) observe(err error) error {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
-		f.report()
+		f.report(err)
 	}
 	return err
 }

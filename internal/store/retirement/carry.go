@@ -19,7 +19,7 @@ const maxVersionBatch = 512
 
 // watchIndex returns tables with reads that set isIndexUnreadable if they fail.
 func (r *retiredStore) watchIndex(tables layout.Directory) layout.Directory {
-	tables.FS = recovery.WatchReadErrors(tables.FS, func() { r.isIndexUnreadable = true })
+	tables.FS = recovery.WatchReadErrors(tables.FS, func(error) { r.isIndexUnreadable = true })
 	return tables
 }
 
@@ -116,7 +116,17 @@ func (r *retiredStore) carry(ctx context.Context) error {
 func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, hasSkippedDamage bool, err error) {
 	var batch []state.IntactVersion
 	var batchBytes int
+	// A version whose read has failed may be incomplete, and only a bad sector is a reason to carry it like that.
+	var readFailure error
+	fileSystem := recovery.WatchReadErrors(r.watchIndex(r.directory).FS, func(err error) {
+		if !recovery.IsBadSector(err) {
+			readFailure = err
+		}
+	})
 	commitBatch := func() error {
+		if readFailure != nil {
+			return readFailure
+		}
 		count, err := r.set.successor.CarryVersions(batch)
 		carriedCount, batch, batchBytes = carriedCount+count, nil, 0
 		return errors.Join(err, ctx.Err())
@@ -125,7 +135,7 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, has
 	for _, tables := range r.indexes {
 		paths = append(paths, tables.Path)
 	}
-	hasSkippedDamage, readError := state.VisitIntactVersions(r.watchIndex(r.directory).FS, paths, func(version state.IntactVersion) bool {
+	hasSkippedDamage, readError := state.VisitIntactVersions(fileSystem, paths, func(version state.IntactVersion) bool {
 		version.Author, version.Value, version.Names.Names = bytes.Clone(version.Author), bytes.Clone(version.Value), slices.Clone(version.Names.Names)
 		batch, batchBytes = append(batch, version), batchBytes+len(version.Value)+len(version.Names.Names)
 		if len(batch) == maxVersionBatch || batchBytes >= pack.TargetBytes {
