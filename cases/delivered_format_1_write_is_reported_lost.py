@@ -3,7 +3,7 @@
 The tablet regains the value in a snapshot, so it must not report lost_writes.
 
 TEST_CONTROL=1 leaves out the relay's backlog, so that the tablet regains the block itself."""
-import glob, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 import namespace  # noqa: F401
