@@ -73,10 +73,21 @@ func (r *Replica) maintainDisk(ctx context.Context, now time.Time) bool {
 	hasRetired, retiredError := r.maintainRetired(ctx, now)
 	hasRereads, rereadError := r.store.RereadHoles(now, !r.keepsAllHistory())
 	r.updateAbandonedCount(now)
-	if err := errors.Join(repairError, retiredError, rereadError, r.store.Scrub(now)); err != nil {
+	if err := errors.Join(repairError, retiredError, rereadError, r.joinDotlessHeads(), r.store.Scrub(now)); err != nil {
 		r.logger.Debug("disk maintenance failed and will be retried", "error", err)
 	}
 	return hasRepairs || hasRetired || hasRereads
+}
+
+// joinDotlessHeads follows a catch-up. A hole drops the children of a head with the zero dot, so no merge would replace that head. It takes the mutex itself.
+func (r *Replica) joinDotlessHeads() error {
+	r.mutex.Lock()
+	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites
+	r.mutex.Unlock()
+	if !hasCaughtUp || r.isRestoringWrites.Load() || !r.store.View().CoversZeroDot() {
+		return nil
+	}
+	return r.store.JoinDotlessHeads()
 }
 
 // maintainRetired merges the journal and the retired stores during a catch-up, and carries the rest after it.

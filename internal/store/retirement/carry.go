@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -89,7 +90,7 @@ func (r *retiredStore) carry(ctx context.Context) error {
 		return err
 	}
 	entry := r.set.record.getEntry(r.generation)
-	areHolesMerged, err := successor.AreMerged(entry.heads)
+	areHolesMerged, err := successor.AreMerged(slices.DeleteFunc(slices.Clone(entry.heads), func(head block.Ref) bool { return head == block.Ref{} }))
 	hasUnmerged := slices.ContainsFunc(r.files, (*logFile).hasUnmerged)
 	// An unmerged block has lost an ancestor, unless that is in a hole, whose effects the index has supplied.
 	isLoss := areHolesMerged && hasUnmerged && (entry.hasHeads || len(r.indexes) == 0 || hasSkippedDamage) || !areHolesMerged && (hasSkippedDamage || len(r.indexes) == 0)
@@ -108,7 +109,7 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	for _, file := range r.files {
 		file.isSafe = true
 	}
-	hasEveryBlock := entry.hasHeads && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
+	hasEveryBlock := entry.hasHeads && !slices.Contains(entry.heads, block.Ref{}) && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
 	r.isCarried, r.isIndexSafe = true, r.isIndexSafe || !r.isIndexUnreadable || hasEveryBlock
 	return nil
 }
