@@ -214,4 +214,3 @@ func (j *Journal) checkSegment(checked *segment) error {
 	}
 	return fmt.Errorf("%w: %s cannot be written again", ErrDamaged, checked.getName())
 }
-
