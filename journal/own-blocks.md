@@ -25,15 +25,18 @@ are in files that no store owns. [The architecture](../docs/architecture.md#a-de
 
 ## Measurements
 
-`BenchmarkLocalWrite` makes sequential writes of random values on ext4. The two builds alternated, on a machine with a load of 100 to 160 on 32 cores, so the figures are rough.
+`BenchmarkLocalWrite` makes sequential writes of random values on ext4. The two builds alternated nine times, on a machine with a load of about 40 on 32 cores, so the figures are rough.
 
-| Value | Before, median and best of 9 | After |
-|---|---|---|
-| 200 B | 2.3 ms, 2.0 ms | 3.0 ms, 1.7 ms |
-| 16 KiB | 4.3 ms, 2.6 ms | 5.8 ms, 2.9 ms |
-| 256 KiB | 13.2 ms, 9.6 ms | 15.8 ms, 12.2 ms |
+| Value | Writes after a start | Before, median and best | After |
+|---|---|---|---|
+| 200 B | 3,000 | 1.32 ms, 0.54 ms | 1.29 ms, 1.05 ms |
+| 200 B | 500 | 0.93 ms, 0.70 ms | 1.47 ms, 1.02 ms |
+| 16 KiB | 500 | 2.04 ms, 1.50 ms | 2.47 ms, 1.84 ms |
+| 256 KiB | 500 | 5.33 ms, 5.00 ms | 6.60 ms, 6.44 ms |
 
-A write has two fsyncs, as before. A large one writes three copies instead of two, and is about a quarter slower. A small one needs a measurement on an idle machine.
+The goal was that no write gets slower, and it is missed. A write has two fsyncs, as before, but a large one writes three copies instead of two, and is about a quarter slower.
+In an interleaved test, the second page of a small frame added 6 to 8% to the journal's fsync. The first writes after a start probably pay for the five segments that double up to
+256 KiB, each with a directory fsync. Faster growth is untried, and the small writes need a measurement on an idle machine.
 
 ## Wrong guesses
 
