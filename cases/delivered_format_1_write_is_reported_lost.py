@@ -3,7 +3,7 @@
 The tablet regains the value in a snapshot, so it must not report lost_writes.
 
 TEST_CONTROL=1 leaves out the relay's backlog, so that the tablet regains the block itself."""
-import glob, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 import namespace  # noqa: F401
@@ -28,7 +28,7 @@ class UploadOnlyLink(Link):
 def damage_all_copies(node: Node, marker: bytes) -> int:
     """Flips one bit in each instance of marker in log/ and copies/, and returns their count."""
     damaged_count = 0
-    for path in glob.glob(f"{node.data_directory}/log/*") + glob.glob(f"{node.data_directory}/copies/*"):
+    for path in list_block_files(node):
         with open(path, "r+b") as file:
             content, offset = file.read(), -1
             while (offset := content.find(marker, offset + 1)) >= 0:
