@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/document"
 )
 
 const (
@@ -64,7 +65,7 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 	}
 	limiter := &recordLimiter{input: buffered}
 	reader := header.newReader(limiter)
-	var document []byte
+	var object []byte
 	keyValues := make([]string, len(t.names))
 	for line, totalLine := 0, 0; ; limiter.startRecord() {
 		cells, err := reader.Read()
@@ -81,15 +82,18 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 		if line, _ = reader.FieldPos(0); line <= header.line || isBlankRow(cells) || slices.EqualFunc(cells, header.names, isColumnName) {
 			continue
 		}
+		if header.isOtherHeader(cells) {
+			return fmt.Errorf("line %d looks like the header of another file, whose columns differ from those of line %d; import each file by itself", line, header.line)
+		}
 		if totalLine = 0; slices.Contains(header.keyIndexes, 0) && totalPattern.MatchString(cells[0]) {
 			totalLine = line
 		}
 		next := record{position: line}
-		if document, err = header.appendDocument(document[:0], cells); err == nil {
+		if object, err = header.appendDocument(object[:0], cells); err == nil {
 			for i, index := range header.keyIndexes {
 				keyValues[i] = cells[index]
 			}
-			next.operation = dagkv.Operation{Value: document}
+			next.operation = dagkv.Operation{Value: object}
 			next.operation.Key, err = t.buildKey(keyValues)
 		}
 		if err == nil {
@@ -154,6 +158,12 @@ func (t keyTemplate) findHeader(prefix []byte) (csvHeader, error) {
 		return best, fmt.Errorf("line %d: --key needs the columns %q, and the header has %.40q", best.line, t.names, best.names[:min(len(best.names), maxListedNames)])
 	}
 	for i, name := range best.names {
+		if strings.Contains(name, "\r") {
+			return best, fmt.Errorf("line %d: the name of column %d has a CR, so the file mixes line breaks; save it with one kind", best.line, i+1)
+		}
+		if name == document.StampsName {
+			return best, fmt.Errorf("line %d: the name %q of column %d is reserved; rename it", best.line, name, i+1)
+		}
 		if index := slices.Index(best.names[:i], name); name != "" && index >= 0 {
 			return best, fmt.Errorf("line %d: columns %d and %d are both named %.80q; rename one", best.line, index+1, i+1, name)
 		}
@@ -210,6 +220,23 @@ func (h csvHeader) isBetterThan(other csvHeader) bool {
 	return len(h.names) > len(other.names)
 }
 
+// isOtherHeader reports whether cells names each column of the key, and most other columns too, in any order and letter case.
+func (h csvHeader) isOtherHeader(cells []string) bool {
+	hasName := func(name string) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool { return strings.EqualFold(trimColumnName(cell), name) })
+	}
+	if slices.ContainsFunc(h.keyIndexes, func(index int) bool { return !hasName(h.names[index]) }) {
+		return false
+	}
+	nameCount := 0
+	for _, name := range h.names {
+		if name != "" && hasName(name) {
+			nameCount++
+		}
+	}
+	return nameCount > 1 && 2*nameCount > len(h.names)
+}
+
 func trimColumnName(cell string) string { return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) }
 
 func isColumnName(cell, name string) bool { return trimColumnName(cell) == name }
@@ -218,7 +245,7 @@ func isBlankRow(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
 }
 
-func (h csvHeader) appendDocument(document []byte, cells []string) ([]byte, error) {
+func (h csvHeader) appendDocument(object []byte, cells []string) ([]byte, error) {
 	// Even a further empty cell is refused: an unquoted separator has then moved the cells after it.
 	if len(cells) != len(h.names) {
 		return nil, fmt.Errorf("the row has %d cells, and the header has %d; quote a cell that contains %q or a line break, and remove lines that are not rows", len(cells), len(h.names), h.separator)
@@ -232,13 +259,13 @@ func (h csvHeader) appendDocument(document []byte, cells []string) ([]byte, erro
 			continue
 		}
 		var err error
-		document, _ = jsontext.AppendQuote(append(document, delimiter), h.names[i]) // findHeader has checked that it is UTF-8.
-		if document, err = jsontext.AppendQuote(append(document, ':'), cell); err != nil {
+		object, _ = jsontext.AppendQuote(append(object, delimiter), h.names[i]) // findHeader has checked that it is UTF-8.
+		if object, err = jsontext.AppendQuote(append(object, ':'), cell); err != nil {
 			return nil, fmt.Errorf("column %.80q: %w", h.names[i], errNotUTF8)
 		}
 		delimiter = ','
 	}
-	return append(document, '}'), nil
+	return append(object, '}'), nil
 }
 
 func describeCSVError(err error, previousLine int) error {

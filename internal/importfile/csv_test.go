@@ -44,6 +44,7 @@ func TestCSVKeepsTheTextOfCells(t *testing.T) {
 	checkOperations(t, csvOptions, "id,note\n1, true\n", `o/1={"id":"1","note":" true"}`)
 	checkOperations(t, csvOptions, "ID\ntotal\n1", `o/total={"ID":"total"}`, `o/1={"ID":"1"}`)
 	checkOperations(t, csvOptions, "id,note\n")
+	checkOperations(t, csvOptions, "id,name\nID,Idaho\n", `o/ID={"id":"ID","name":"Idaho"}`)
 	checkOperations(t, Options{Format: FormatCSV, KeyTemplate: "{site name}/{id}.json"}, "id,site name\n1,north\n", `north/1.json={"id":"1","site name":"north"}`)
 }
 
@@ -72,6 +73,10 @@ func TestCSVErrorsNameTheCause(t *testing.T) {
 		"id,s\xe5\n1,a":                  "line 1: the text is not UTF-8",
 		"id,site\n1,\"a\n2,b\n":          "line 2: extraneous or missing",
 		"id,site\n1,12\" pipe":           "line 2: bare",
+		"id,a,b\n1,x,y\nid,b,a\n2,y,x":   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\nA,ID,c\n2,y,x":   "line 3 looks like the header of another file",
+		"id,site\r1,a\r2,b\r\n":          "mixes line breaks",
+		"id,_dagkv\n1,a":                 "is reserved",
 		"PK\x03\x04\x14\x00":             "spreadsheet",
 		`[{"id":1,"site":"a"}]`:          "--format json",
 		encodeUTF16("id,site\n1,a\n", unicode.IgnoreBOM):               "UTF-16",
