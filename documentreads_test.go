@@ -141,6 +141,23 @@ func TestImportHidesNoEdit(t *testing.T) {
 	requireValue(t, relay, "order", third)
 }
 
+func TestChangedRowOfADeletedKeyKeepsTheDeleteAsAConflict(t *testing.T) {
+	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
+	const first, second = `{"status":"open","priority":"low"}`, `{"status":"open","priority":"high"}`
+	putValue(t, node, "order", first)
+	_, err := node.Delete(t.Context(), "order")
+	requireNoError(t, err)
+	changed := dagkv.Operation{Key: "order", Value: []byte(second), Previous: []byte(first)}
+	expectImport(t, node, nil, 2, 1, changed, changed)
+	document := expectDocument(t, node, "order", second, 2, 1)
+	if conflict := document.Conflicts[0]; conflict.Kind != dagkv.ConflictRemoved || conflict.Path != "" {
+		t.Errorf("the conflict is %+v, expected the delete", conflict)
+	}
+	_, err = node.Apply(t.Context(), []dagkv.Operation{{Key: "order", Patch: []byte(`{}`), IfVersions: document.Versions}})
+	requireNoError(t, err)
+	expectDocument(t, node, "order", second, 1, 0)
+}
+
 func TestImportAppliesPatchesInOrder(t *testing.T) {
 	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
 	rows := []dagkv.Operation{{Key: "stock", Value: []byte(`{"valves":10}`), Ranks: map[string]uint32{"valves": 2}}}

@@ -175,8 +175,8 @@ func (p *patcher) applyPatch(target *store.Operation, operation *Operation, patc
 	if err != nil {
 		return false, err
 	}
-	if len(live) == 0 || live[0].Deleted {
-		patch.IgnorePrevious()
+	if (len(live) == 0 || live[0].Deleted) && patch.IgnorePrevious() && !operation.isConditional() {
+		unmerged = live // The caller has edited a value that somebody has deleted meanwhile, so the delete stays a conflict.
 	}
 	used := usedDot{key: operation.Key, last: p.node.patchWriters.getLastDot(operation.Key)}
 	used.next = merged.NextDot(used.last, p.startTime.UnixMilli())

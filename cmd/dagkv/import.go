@@ -70,7 +70,7 @@ Other formats are checked whole before anything is saved, and no number or text 
 		}
 		importedCount, err := load(ctx, session)
 		if isOutcomeUnknown(err) {
-			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated", err, unit)
+			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated unless it adds to counters", err, unit)
 		}
 		if err != nil {
 			return err

@@ -186,5 +186,8 @@ func (p *Patch) HasDifference() bool {
 	return p.previous == nil || !areValuesEqual(p.object, p.previous)
 }
 
-// IgnorePrevious makes p write all its leaves, which suits a key without a value.
-func (p *Patch) IgnorePrevious() { p.previous = nil }
+// IgnorePrevious makes p write all its leaves, which suits a key without a value. It reports whether the previous value had a member.
+func (p *Patch) IgnorePrevious() (hadMembers bool) {
+	hadMembers, p.previous = p.previous != nil && !isEmptyObject(p.previous), nil
+	return hadMembers
+}
