@@ -101,7 +101,7 @@ func (im *importer) commit(ctx context.Context) error {
 	rows := im.rows
 	im.rows, im.groupBytes = make([]Operation, 0, len(rows)), 0
 	// Most imports write new keys, so the first plan reads none, and can run while the previous group commits.
-	plan := im.planRows(ctx, rows, false)
+	plan := im.planRows(ctx, rows, getWriteTime(ctx), false)
 	_ = im.node.useStore(func() error { // The write reports a closed node.
 		im.node.store.PrefetchVersions(plan.writes)
 		return nil
@@ -122,8 +122,9 @@ func (im *importer) commit(ctx context.Context) error {
 }
 
 // writeRows commits plan, and then further plans for the rows that it has omitted, or whose keys were not as it expected.
+// They keep its time, which precedes the wait for the versions of a repeated key.
 func (im *importer) writeRows(ctx context.Context, rows []Operation, plan *importPlan) error {
-	for ; ; plan = im.planRows(ctx, rows, true) {
+	for ; ; plan = im.planRows(ctx, rows, plan.patcher.startTime, true) {
 		var err error
 		count := plan.rowCount
 		if len(plan.writes) > 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
@@ -81,9 +82,9 @@ type importPlanner struct {
 }
 
 // planRows plans a prefix of rows. Unless readsKeys, it expects keys without a value, and ends at the first patch.
-func (im *importer) planRows(ctx context.Context, rows []Operation, readsKeys bool) *importPlan {
+func (im *importer) planRows(ctx context.Context, rows []Operation, startTime time.Time, readsKeys bool) *importPlan {
 	p := &importPlanner{importer: im, indexes: make(map[string]int)}
-	p.patcher = patcher{node: im.node, startTime: getWriteTime(ctx)}
+	p.patcher = patcher{node: im.node, startTime: startTime}
 	if readsKeys {
 		p.isPatched = make(map[string]bool)
 	} else if slices.ContainsFunc(rows, func(row Operation) bool { return row.isPatch() }) {

@@ -32,16 +32,27 @@ func (n *Node) newRaceGuard(ctx context.Context) *store.RaceGuard {
 	if !start.HasGracePeriod {
 		return store.NewRaceGuard(start.Position, store.EarliestVersionTime)
 	}
-	return store.NewRaceGuard(start.Position, getWriteTime(ctx).Add(start.GracePeriod))
+	return store.NewRaceGuard(start.Position, limitToPresent(start.Time).Add(start.GracePeriod))
 }
 
-// getWriteTime dates a remote write at its ticket, so that no delay lets it win against a later write that has not replicated here.
+// getWriteTime dates a remote write at the last time at which its caller is known to have waited for it,
+// so that no delay lets it win against a later write that has not replicated here.
 func getWriteTime(ctx context.Context) time.Time {
-	now := time.Now()
-	if start, isRemote := remotecall.GetStart(ctx); isRemote && start.Time.Before(now) {
-		return start.Time
+	start, isRemote := remotecall.GetStart(ctx)
+	if !isRemote {
+		return time.Now()
 	}
-	return now
+	if start.GetAge != nil {
+		return limitToPresent(start.Time.Add(start.GetAge()))
+	}
+	return limitToPresent(start.Time)
+}
+
+func limitToPresent(moment time.Time) time.Time {
+	if now := time.Now(); now.Before(moment) {
+		return now
+	}
+	return moment
 }
 
 // writeToStore saves none of writes if ctx ends before their commit starts. The caller is within useData.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
@@ -106,6 +107,9 @@ func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int, opt
 
 func (c *Client) upload(ctx context.Context, request call, input io.Reader) (int, error) {
 	ctx, body, stopReading := startUpload(ctx, input)
+	if request.query.Has(protocol.TicketParameter) {
+		body = &ticketAgeInserter{lines: body, ticketTime: time.Now()}
+	}
 	request.method, request.body = http.MethodPost, body
 	var response protocol.ImportResponse
 	err := c.exchangeJSON(ctx, request, &response)

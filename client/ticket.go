@@ -1,10 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv"
@@ -20,6 +23,8 @@ const (
 	maxTicketAge = 2 * time.Second
 	// maxTicketRoundTrip limits the uncertainty of a reused ticket's time.
 	maxTicketRoundTrip = 250 * time.Millisecond
+	// ticketAgeInterval spaces the lines that ticketAgeInserter adds.
+	ticketAgeInterval = 100 * time.Millisecond
 )
 
 // issuedTicket is a ticket that the node issued between requestTime and requestTime plus roundTrip.
@@ -47,6 +52,33 @@ func (c *Client) addStreamTicket(ctx context.Context, query url.Values) error {
 	query.Set(protocol.TicketParameter, ticket)
 	query.Set(protocol.GracePeriodParameter, "0")
 	return err
+}
+
+// ticketAgeInserter adds the age of an import's ticket to its lines, so that the node dates them when they were sent. It adds nothing to UTF-16.
+type ticketAgeInserter struct {
+	lines io.Reader
+	// ticketTime is after the issue of the ticket, so that no line is dated after the end of the call.
+	ticketTime          time.Time
+	lastAge             time.Duration
+	hasStarted, isUTF16 bool
+	pending             []byte
+}
+
+func (r *ticketAgeInserter) Read(buffer []byte) (int, error) {
+	if len(r.pending) == 0 {
+		count, err := r.lines.Read(buffer)
+		if count > 0 && !r.hasStarted {
+			r.hasStarted, r.isUTF16 = true, buffer[0] >= 0xfe
+		}
+		age, lineEnd := time.Since(r.ticketTime), bytes.IndexByte(buffer[:count], '\n')+1
+		if err != nil || r.isUTF16 || lineEnd == 0 || age < r.lastAge+ticketAgeInterval {
+			return count, err
+		}
+		r.lastAge, r.pending = age, slices.Concat(buffer[:lineEnd], protocol.AppendTicketAgeLine(nil, age), buffer[lineEnd:count])
+	}
+	count := copy(buffer, r.pending)
+	r.pending = r.pending[count:]
+	return count, nil
 }
 
 // writeAttempt is one request of a write.

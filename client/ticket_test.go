@@ -223,3 +223,42 @@ func TestWriteSucceedsBehindARoundRobinBalancer(t *testing.T) {
 		httpapitest.RequireNoError(t, makeWrites("open")["put"](httpapitest.NewContext(t), c))
 	}
 }
+
+// lateReader returns its text once wait has returned.
+type lateReader struct {
+	wait func()
+	text io.Reader
+}
+
+func (r lateReader) Read(buffer []byte) (int, error) {
+	r.wait()
+	return r.text.Read(buffer)
+}
+
+func TestRevertSelectsTheLateLinesOfALongImport(t *testing.T) {
+	for _, hasTicket := range []bool{true, false} {
+		server := httpapitest.StartServer(t, httpapitest.Config{})
+		var since time.Time
+		c := newProxiedClient(server, func(request *http.Request, forward roundTripFunc) (*http.Response, error) {
+			if !hasTicket {
+				request.URL.RawQuery = ""
+			}
+			return forward(request)
+		})
+		// The ticket's age is too low by the delay of its response, which is less than the time from start to since.
+		start := time.Now()
+		late := lateReader{text: strings.NewReader(`{"key":"late","value":"1"}` + "\n{}\n"), wait: sync.OnceFunc(func() {
+			since = time.Now().Add(100 * time.Millisecond)
+			time.Sleep(time.Until(since) + since.Sub(start))
+		})}
+		_, err := c.Import(t.Context(), io.MultiReader(strings.NewReader(`{"key":"early","value":"1"}`+"\n"), late), 0)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Line != 3 {
+			t.Fatalf("hasTicket %t: Import returned %v, expected an error in line 3", hasTicket, err)
+		}
+		for _, err := range server.Client.Revert(t.Context(), dagkv.RevertOptions{Author: server.Node.Status().Name, Since: since}) {
+			httpapitest.RequireNoError(t, err)
+		}
+		_, err = server.Client.Get(t.Context(), "late")
+		expectError(t, err, dagkv.ErrNotFound)
+	}
+}

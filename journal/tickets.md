@@ -20,7 +20,8 @@ That is late by at most one round trip, for which a canceled call also waits. A 
 
 **Tickets of another run** have the position 0, so they protect every version. Refusing them outright would never end behind a balancer that alternates between nodes. There, an overwrite takes three requests.
 
-**Imports** cannot repeat their input. With the position alone, any old edit that replicates would stop them, so they also compare times, without a grace period. Each block is dated at the start of the import.
+**Imports** cannot repeat their input. With the position alone, any old edit that replicates would stop them, so they also compare times, without a grace period. Dating each block at the start of the import was wrong: `revert --since` missed the rows of a pipe that had been opened earlier.
+The node cannot tell a late sender from a delayed body, so the client now adds the ticket's age to the stream. An import without a ticket is dated at its commits, as before.
 A newer write from a clock that is behind by more than the import's age is therefore not protected from it.
 
 **A revert** would undo what its author writes after the abandonment. It has the ticket of an import, and skips those keys.

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
@@ -54,6 +56,11 @@ func (s *Server) handleImport(x *exchange) error {
 	}
 
 	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done(), overwrites: overwrites}
+	start.GetAge = func() time.Duration { return time.Duration(parser.ticketAge.Load()) }
+	if !start.IsFromClient {
+		// As in any request without a ticket, a delayed line looks like a new one.
+		start.GetAge = func() time.Duration { return time.Since(x.arrivalTicket.Time) }
+	}
 	go parser.run()
 	// The parser may be blocked on the body, which must not be read after the handler returns.
 	x.afterError = parser.wait
@@ -93,6 +100,8 @@ type importParser struct {
 	groups   chan []numberedOperation
 	// overwrites sets Overwrite in each operation.
 	overwrites bool
+	// ticketAge is the time.Duration of the last line with a ticket age.
+	ticketAge atomic.Int64
 
 	// The parsing goroutine owns these until it closes groups.
 	pending    []numberedOperation
@@ -168,6 +177,11 @@ func (p *importParser) parseLines() error {
 		// Concatenated files have a byte order mark at the start of each part.
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
 		if len(line) == 0 {
+			continue
+		}
+		if age, isTicketAge := protocol.ParseTicketAgeLine(line); isTicketAge {
+			p.ticketAge.Store(int64(age))
+			p.parsedLine--
 			continue
 		}
 		operation, err := decoder.DecodeOperation(line)

@@ -42,6 +42,8 @@ type Start struct {
 	// HasGracePeriod exempts the versions that are dated before Ticket.Time plus GracePeriod.
 	HasGracePeriod bool
 	GracePeriod    time.Duration
+	// GetAge, unless nil, returns how long after Ticket.Time the caller of a stream is known to have continued it.
+	GetAge func() time.Duration
 }
 
 type startKey struct{}

@@ -1,5 +1,11 @@
 package protocol
 
+import (
+	"bytes"
+	"fmt"
+	"time"
+)
+
 const (
 	// TicketHeader carries a new ticket in the response to a put, a delete, a patch or a batch.
 	TicketHeader = "Dagkv-Ticket"
@@ -14,4 +20,23 @@ const (
 // TicketResponse is the body of GET /v1/ticket.
 type TicketResponse struct {
 	Ticket string `json:"ticket"`
+}
+
+// ticketAgeLinePrefix starts a line of an import that is no operation, and has no line number.
+const ticketAgeLinePrefix = `{"` + TicketAgeParameter + `":"`
+
+// AppendTicketAgeLine appends the line by which an import says that it is still in progress, at least age after the issue of its ticket.
+func AppendTicketAgeLine(buffer []byte, age time.Duration) []byte {
+	return fmt.Appendf(buffer, "%s%dms\"}\n", ticketAgeLinePrefix, age.Milliseconds())
+}
+
+// ParseTicketAgeLine takes a line without its line break.
+func ParseTicketAgeLine(line []byte) (age time.Duration, isValid bool) {
+	text, hasPrefix := bytes.CutPrefix(line, []byte(ticketAgeLinePrefix))
+	text, hasSuffix := bytes.CutSuffix(text, []byte(`"}`))
+	if !hasPrefix || !hasSuffix {
+		return 0, false
+	}
+	age, err := time.ParseDuration(string(text))
+	return age, err == nil && age >= 0
 }
