@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -18,15 +19,22 @@ type stampDecoder struct {
 	nodeCount int
 }
 
+var stampFieldNames = [...]string{"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks"}
+
 // parseStamps ignores unknown members of stamps, which a later release may add.
 func (d *Document) parseStamps(stamps []byte) (isValid bool) {
-	fields, s := parseMembers(stamps), &stampDecoder{document: d}
-	getField := func(name string) []byte {
-		if field := fields.findMember([]byte(name)); field != nil {
-			return field.value
-		}
-		return nil
+	if !isObject(stamps) {
+		return false
 	}
+	// Each read of a patched key comes here, so this allocates nothing.
+	var fields [len(stampFieldNames)][]byte
+	for field := range splitMembers(stamps) {
+		if index := slices.IndexFunc(stampFieldNames[:], func(name string) bool { return name == string(field.name) }); index >= 0 {
+			fields[index] = field.value
+		}
+	}
+	getField := func(name string) []byte { return fields[slices.Index(stampFieldNames[:], name)] }
+	s := &stampDecoder{document: d}
 	s.readLegacyStamps(getField("times"), maxTime, func(n *node, time uint64) { n.legacyTime = time })
 	s.readLegacyStamps(getField("ranks"), math.MaxUint32, func(n *node, rank uint64) { n.legacyRank = uint32(rank) })
 	if getField("origin") != nil {

@@ -52,7 +52,7 @@ func areValuesEqual(a, b []byte) bool {
 
 // appendPointer appends one segment of a JSON Pointer.
 func appendPointer(pointer, name []byte) []byte {
-	if pointer = append(pointer, '/'); bytes.ContainsAny(name, "~/") {
+	if pointer = append(pointer, '/'); bytes.IndexByte(name, '~') >= 0 || bytes.IndexByte(name, '/') >= 0 {
 		return append(pointer, pointerEscaper.Replace(string(name))...)
 	}
 	return append(pointer, name...)
