@@ -35,6 +35,20 @@ Up to 500,000 blocks of one write each, merged with and without names. The CPU t
 So a name takes 6.6 B in a snapshot and 28 to 39 B in new tables. A catch-up by blocks sends no further byte.
 Forgetting is a scan, which follows the pruning of one block per four keys. A relay with all history never forgets, so it can answer for any version.
 
+## The main job
+
+Three alternating runs of cc7d292 and 47eee03 on an idle machine, with a new seed, 1.4 million writes and 20 Mbit/s. [Performance](../docs/performance.md#orders) has the command.
+
+| Away | Measure | 47eee03 | cc7d292 |
+|---|---|---|---|
+| 1 hour | MB received | 25.97, 25.97, 25.96 | 32.50, 32.50, 32.37 |
+| | Seconds | 19.5, 18.6, 18.6 | 21.0, 19.4, 21.2 |
+| | The relay's CPU time, s | 24.8, 21.4, 19.1 | 27.6, 23.4, 27.4 |
+| 5 minutes | Seconds | 4.7, 4.6, 4.4 | 3.4, 3.5, 3.8 |
+
+So an hour away costs 25% more bytes, where the model had predicted 21%, and its median time is 13% longer. That is the price of losing no write to a clone.
+The 4 hash bytes of a name do not compress, so a cheaper snapshot must send fewer names. No change aimed at the shorter time for 5 minutes, and its cause is unknown; 0d5ee6e had taken 3.4 s too.
+
 ## Verification
 
 A blind merge cannot update a digest. So a digest is a sum over ranges of 1,024 keys, and a scan repeats only the ranges that the memtables have written. All readers of one pinned view share that scan.
