@@ -75,18 +75,23 @@ func TestNewDatasetSalvagesAMovedIndex(t *testing.T) {
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	writeRetainedKeys(t, relay)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.WaitForBlock(newTestContext(t), putValue(t, relay, "only in the log", "value").Block))
 	expected := scanAll(t, tablet, dagkv.ScanOptions{})
 	requireNoError(t, errors.Join(tablet.Close(), relay.Close()))
 	options := fleet.options["tablet"]
 	destroyCatalog(t, options.DataDirectory)
 	requireNoError(t, fleet.open("tablet", identity.RoleTablet).Close())
 
-	retained := filepath.Join(options.DataDirectory, "index")
+	retained, retiredLog := filepath.Join(options.DataDirectory, "index"), filepath.Join(options.DataDirectory, "log")
 	options.DataDirectory, options.Peers = t.TempDir(), nil
 	requireNoError(t, errors.Join(dagkv.Init(options.DataDirectory, options.CredentialsFile), os.Rename(retained, filepath.Join(options.DataDirectory, "index.retained-1"))))
+	requireNoError(t, os.Rename(retiredLog, filepath.Join(options.DataDirectory, "orphans")))
 	node, err := dagkv.Open(options)
 	requireNoError(t, err)
 	defer func() { requireNoError(t, node.Close()) }()
+	requireNoError(t, node.WaitUntilReady(newTestContext(t)))
+	_, err = node.DropStaged(t.Context())
+	requireNoError(t, err)
 	waitUntil(t, "the values are salvaged", func() bool { return len(scanAll(t, node, dagkv.ScanOptions{})) == len(expected) })
 	requireRecords(t, node, expected)
 }

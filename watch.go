@@ -75,7 +75,7 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 }
 
 // getWatchTimeline also changes when versions are added or removed without a log position, for which a watch has no event.
-// A salvage increments the replica's timeline, so the count takes the upper bits.
+// A rebuild increments the replica's timeline, so the count takes the upper bits.
 func (r *replicaRun) getWatchTimeline(view *store.View) uint64 {
 	return r.replica.Timeline() ^ view.CorrectionCount<<32
 }

@@ -41,9 +41,9 @@ func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err erro
 	}
 	matchesFormat1 := string(recorded) == fmt.Sprintf("%s %s", fileIdentity, n.credentials.Name)
 	isCurrent := verdict == watermark.Current || verdict == watermark.Absent && matchesFormat1
-	// The syncer makes a salvaged store recovering too, but keeps its record of the fleet.
-	isSalvaged := verdict == watermark.Truncated && replicaStore.IsRebuilt()
-	if isStale = !isCurrent && !isSalvaged && max(end, highestEnd) > 0; isStale {
+	// The syncer makes a rebuilt store recovering too, but keeps its record of the fleet.
+	isRebuilt := verdict == watermark.Truncated && replicaStore.IsRebuilt()
+	if isStale = !isCurrent && !isRebuilt && max(end, highestEnd) > 0; isStale {
 		if err := syncer.MarkRestored(replicaStore); err != nil {
 			return false, err
 		}

@@ -18,7 +18,7 @@ const maxRecoveriesPerRun = 2
 type Durable struct {
 	State State
 	Epoch uint64
-	// IncarnationID is 0 on a disk that has just been restored or salvaged.
+	// IncarnationID is 0 on a disk that has just been restored or rebuilt.
 	IncarnationID uint64
 }
 
@@ -46,7 +46,7 @@ type Input struct {
 	OwnBlocksOnPeers uint64
 	// HasTriedSeeds says that each address known at the start has connected or failed.
 	HasTriedSeeds bool
-	// IsRestoringWrites says that salvaged local writes may yet be merged without further blocks from peers.
+	// IsRestoringWrites says that the writes of a retired store may yet be merged without further blocks from peers.
 	IsRestoringWrites bool
 }
 

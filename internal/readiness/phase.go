@@ -18,7 +18,7 @@ const (
 	PhaseCatchingUp
 	// PhaseWaiting waits, on a device that has served data, for the heads of the relays and of the holders.
 	PhaseWaiting
-	// PhaseRestoringWrites waits for the device's own salvaged writes to be merged again.
+	// PhaseRestoringWrites waits for the device's own unmerged writes to be merged again.
 	PhaseRestoringWrites
 	// PhaseSaving waits for the ready state and the new epoch to be durable.
 	PhaseSaving

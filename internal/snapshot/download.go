@@ -193,7 +193,7 @@ func (d *Download) allocateNumber() int {
 }
 
 // Resume opens the download in directory. Its error matches fs.ErrNotExist if there is none.
-// The caller removes the directory whenever destination's log has been salvaged, which changes its positions.
+// The caller removes the directory whenever destination's log has been rebuilt, which changes its positions.
 func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
 	content, err := fileutil.ReadFile(destination.WrapFS(fileSystem), fileSystem.PathJoin(directory, progressFileName))
 	if err != nil && !fileutil.IsUnreadable(err) {

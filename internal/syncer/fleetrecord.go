@@ -62,8 +62,8 @@ func (r *Replica) openRecord() (err error) {
 	return err
 }
 
-// chooseSalvagedState returns the state of a replica whose store has been salvaged as it started.
-func (r *Replica) chooseSalvagedState() (store.Setting, error) {
+// chooseRebuiltState returns the state of a replica whose store has been rebuilt as it started.
+func (r *Replica) chooseRebuiltState() (store.Setting, error) {
 	record := &r.record.current
 	if !record.IsReady {
 		return RecoveringSetting(), nil
@@ -73,7 +73,7 @@ func (r *Replica) chooseSalvagedState() (store.Setting, error) {
 	if r.store.IsRebuiltWhole() && r.store.View().BlockCount >= record.Mark.MergedCount && !needsDevices {
 		return makeStateSetting(readiness.Durable{State: StateReady, Epoch: record.Mark.Epoch}, r.config.RunID), nil
 	}
-	// A further rebuild must not take the salvaged log for the one that was served.
+	// A further rebuild must not take the rebuilt log for the one that was served.
 	if record.IsReady = false; r.record.file.Save(record.Encode()) == nil {
 		return RecoveringSetting(), nil
 	}

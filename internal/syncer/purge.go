@@ -124,7 +124,7 @@ func (a *logAge) encode() []byte {
 	return encoded
 }
 
-// decodeLogAge starts again from no age if encoded has another timeline, as after a restore or a salvage.
+// decodeLogAge starts again from no age if encoded has another timeline, as after a restore or a rebuild.
 func decodeLogAge(encoded []byte, timeline uint64) logAge {
 	reader := codec.NewReader(encoded)
 	age := logAge{timeline: reader.Uint(), total: time.Duration(reader.Uint())}

@@ -23,7 +23,7 @@ func (r *Replica) acceptRebuild() error {
 	if !r.store.IsRebuilt() {
 		return nil
 	}
-	state, err := r.chooseSalvagedState()
+	state, err := r.chooseRebuiltState()
 	if err == nil {
 		err = r.acknowledgeRebuild(r.store, state)
 	}

@@ -211,7 +211,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
-	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a salvage are of unknown age.
+	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a rebuild are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
 	r.saveRecord(now)
 	r.store.SetMergeHook(r.recordMerge)

@@ -30,7 +30,7 @@ const (
 	Absent Verdict = iota
 	// Current is the directory as this device's last run left it.
 	Current
-	// Truncated is that directory with a shorter log, as after a salvage or a restore of the log alone.
+	// Truncated is that directory with a shorter log, as after a rebuild or a restore of the log alone.
 	Truncated
 	// Stale is a copy, a rollback, or another device's directory.
 	Stale
