@@ -152,6 +152,10 @@ func (r *retiredStore) checkWhole() error {
 		return nil
 	}
 	entry := r.set.record.getEntry(r.generation)
+	// The entry says nothing about an index that an earlier release has retained.
+	if r.mayHaveUnreadBlocks(end) || entry.hasHeads && len(r.indexes) > 1 {
+		return nil
+	}
 	if !entry.hasHeads {
 		r.isWhole = !r.mayHaveHoles(r.set.successor.LatestEnd())
 		return nil
@@ -159,6 +163,20 @@ func (r *retiredStore) checkWhole() error {
 	var err error
 	r.isWhole, err = r.set.successor.AreMerged(entry.heads)
 	return err
+}
+
+// mayHaveUnreadBlocks reports whether a read error may hide a block that the length end of the log does not count.
+// That length proves nothing for a file of another log, or once a later store has supplied blocks too.
+func (r *retiredStore) mayHaveUnreadBlocks(end uint64) (mayHideEnd bool) {
+	isNewest := r == r.set.stores[len(r.set.stores)-1]
+	for _, file := range r.files {
+		if file.isUnreadable && (!isNewest || file.files != r.getLog()) {
+			return true
+		}
+		// HasIntactTail has checked the segments.
+		mayHideEnd = file.isUnreadable && !file.isSegment() || mayHideEnd && (file.end == 0 || file.end < end)
+	}
+	return mayHideEnd
 }
 
 // mayHaveHoles is for the store of a backup or of an earlier release, whose heads the Record lacks. Its log ends at end.
