@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -59,6 +60,9 @@ func (s *Store) adoptLossFiles() (err error) {
 }
 
 func (s *Store) recordLoss(loss Loss) error {
+	if defect.IsEnabled(defect.NoLossReport) {
+		return nil
+	}
 	if err := s.journal.RecordLoss(loss); err != nil {
 		return fmt.Errorf("%w: record the loss of a write: %w", ErrStorage, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -268,9 +267,6 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 }
 
 func (s *successor) RecordLoss(carriedCount int) error {
-	if defect.IsEnabled(defect.NoLossReport) {
-		return nil
-	}
 	s.options.Logger.Error("damage has destroyed blocks that no peer in reach has")
 	return s.recordLoss(Loss{LostCount: 1, ReissuedCount: uint64(carriedCount)})
 }
