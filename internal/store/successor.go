@@ -203,7 +203,8 @@ func (s *successor) Carry(p *pack.Pack) (int, error) {
 		if lookupError = errors.Join(lookupError, err); status == retirement.StatusUnverified && !p.Blocks[index].Dot.IsLegacy() {
 			s.prunedIDs = append(s.prunedIDs, p.Hashes()[index].ID())
 		}
-		return status == retirement.StatusUnverified || status == retirement.StatusUnmerged
+		// CarryJournal has omitted a block that was unreadable when it carried the run.
+		return status != retirement.StatusSafe
 	})
 	if err = errors.Join(err, lookupError); err != nil {
 		return 0, err

@@ -242,3 +242,26 @@ func TestIncompleteErasureOfAKeptFileSurvivesARestart(t *testing.T) {
 		t.Fatal("RetryErasure = false after the removal of the kept file, expected true")
 	}
 }
+
+// The journal carries a run once, so it does not carry a block that was unreadable then.
+func TestWriteWithoutAnAncestorReturnsOnceItsFilesAreReadable(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.separateGenesis()
+	f.receive(100)
+	requireNoError(t, errors.Join(s.Sync(), s.Checkpoint()))
+	f.put(100)
+	s.close()
+	requireNoError(t, errors.Join(disk.RemoveAll("/data/index"), disk.Remove("/data/log/0000000001.pack")))
+	disk.injectReadErrors(func(path string, _ int64) bool {
+		return path == "/data/log/0000000002.log" || strings.HasPrefix(path, "/data/journal/0000000001")
+	})
+	s.open()
+	s.carry()
+	s.requireVersionCount("key2", 0)
+	disk.intercept.Store(nil)
+	s.reopen()
+	s.carry()
+	s.requireVersionCount("key2", 1)
+	s.requireRetiredFiles(false)
+}
