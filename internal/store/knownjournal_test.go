@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
@@ -28,4 +29,17 @@ func TestKnownFaultUnreadableJournalSegmentIsRemovedAfterItsLossReport(t *testin
 	live, err := s.FindVersions([]byte("key1"))
 	requireNoError(t, err)
 	knownfault.ExpectFailure(t, len(live) == 1, "the journal has removed the segment with the last copy")
+}
+
+// Confirm checks no hash up to the highest confirmation of a relay, and the count outlasts that confirmation.
+func TestKnownFaultCountOfACloneReplacesARevokedConfirmation(t *testing.T) {
+	f := newSectorFixture(t)
+	s := f.store
+	f.put(10, 10, 10)
+	s.confirmBelow(s.View().End, true)
+	cloneCount := journal.MakeCount(s.View().Replication.Last)
+	cloneCount.Check++
+	_, err := s.Confirm(journal.Peer{Name: "other", IsRelay: true}, []journal.Count{cloneCount})
+	requireNoError(t, errors.Join(err, s.RemoveHolders(func(name string) bool { return name != "other" })))
+	knownfault.ExpectFailure(t, s.View().Replication.UnreplicatedCount == 3, "a count with another hash confirms the writes")
 }
