@@ -29,6 +29,8 @@ Eight simulator seeds took 0.1 to 25 s each, and 7 s on average. One defect need
 | A variable or a call in each long test | `TestMain` reads a variable before the test cache records it, so a cached short run would pass for a long one. A build tag and one list avoid that, and the race runner starts that list first. |
 | Several processes for the simulator's defects | Chosen. With 32 seeds at once for one defect after another, most of the work was discarded: on a busy machine that step had used 67 minutes of CPU time and 21 GB, and was the only one still running after 19 minutes. A search now starts with 3 seeds, and widens to 12. |
 
+The migration's two tests that fail each write in turn had not finished under the race detector after 6 minutes, when every other Go step had. They are sequential, and now run only without it.
+
 ## The cases
 
 One run of all cases at 47eee03, with 26 jobs at a load average of 20 to 110, had 429 passes and the 8 expected failures. They took about 14,500 s in sum, much of it waiting.
