@@ -39,3 +39,9 @@ A damaged store is never changed. An empty successor takes its place, merges wha
 ## What remains
 
 A successor cannot start from the retired index alone, since it lacks the first block and the context. A pruned node without any peer therefore needs a new dataset.
+
+## A journal that filled the disk
+
+The journal at first kept every block that the current store had not merged, even one that a relay had confirmed. `rebuild_strands_offline_backlog` passed whenever its upload ended before the retirement, and failed once on a busy machine:
+the empty successor had merged nothing, so 994 writes of 60 kB stayed in the journal twice, and left no room for the catch-up that would have merged them. With a limited link it failed at all of five rates.
+On a low disk the journal now removes what a relay has confirmed by hash, and all five pass.

@@ -14,7 +14,7 @@ import (
 // keptRunCount is how many removed runs the record keeps. A peer that is restored to an earlier one counts as having no block.
 const keptRunCount = 64
 
-// Trim removes the closed segments that have no block above the number end. A peer has confirmed those blocks, and the store has merged or carried them.
+// Trim removes the closed segments that have no block above the number end. A peer has confirmed those blocks.
 func (j *Journal) Trim(end uint64) error { return j.trim(end, false) }
 
 // Erase is Trim, and also removes the blocks up to end from the open segment, and from one that has later blocks too.

@@ -421,6 +421,10 @@ func (s *Store) TrimJournal(byAnyPeer bool) error {
 	if err != nil {
 		return err
 	}
+	// A catch-up may need the space of the blocks that it is about to fetch from a relay, which has confirmed them by hash.
+	if s.GetSpace().GetLevel() > SpaceAmple {
+		end = max(end, s.journal.GetProgress().RelayNumber)
+	}
 	return s.journal.Trim(end)
 }
 
