@@ -112,6 +112,9 @@ type fleet struct {
 	recoveryTimes []time.Duration
 }
 
+// thirdConnectionTimeout is short, so that a third connection that lasts is still reported.
+const thirdConnectionTimeout = time.Second
+
 // histogram counts durations by millisecond.
 type histogram map[int32]uint64
 
@@ -173,6 +176,12 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	report.SlowestReplicaFloor, report.LastReplicaFloor = f.computeFloors(tablets[:config.FaultyTabletCount])
 	if f.err == nil {
 		f.reportConnections(&report)
+	}
+	// A tablet that is replacing a relay, or redialling a lost one, has a third connection for a moment.
+	if f.err == nil && config.UsesDiscovery && report.ConnectionsPerTablet > 2 {
+		if f.runFor(thirdConnectionTimeout); f.err == nil {
+			f.reportConnections(&report)
+		}
 	}
 	return report, f.err
 }
