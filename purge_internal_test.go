@@ -30,6 +30,9 @@ func (n *Node) CollectMarkers() error {
 	return n.store.CollectMarkers(prefix)
 }
 
+// SuspendMaintenance keeps the node from pruning, collecting markers and installing state until resume is called.
+func (n *Node) SuspendMaintenance() (resume func()) { return n.getRun().replica.SuspendMaintenance() }
+
 // PruneLog prunes all blocks.
 func (n *Node) PruneLog() error {
 	prefix, err := n.store.ReadPrefix(n.store.View().End)

@@ -230,6 +230,7 @@ func TestRevertAfterAPrunedPurgeSkipsOnlyKeysThatItMayConcern(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			nodes, deleteTime := openOfflineNodes(t, newTestFleet(t)), time.Now().Add(-time.Minute)
 			relay, faulty := nodes[0], nodes[1]
+			defer faulty.SuspendMaintenance()() // It would collect the marker of a pruned purge within a second.
 			requireNoError(t, relay.ApplyAt([]dagkv.Operation{{Key: test.purgedKey, Delete: true}}, deleteTime))
 			requireNoError(t, relay.PurgeTombstones())
 			if copyHistory(t, relay, faulty); test.isCollected {

@@ -144,9 +144,18 @@ func sendSignal(events chan<- struct{}) {
 	}
 }
 
+// SuspendMaintenance returns once Run is outside Maintain, and keeps it there until resume is called. Tests of transient states need it.
+func (r *Replica) SuspendMaintenance() (resume func()) {
+	r.maintenanceMutex.Lock()
+	return r.maintenanceMutex.Unlock
+}
+
 func (r *Replica) runMaintenance(ctx context.Context) {
 	for ctx.Err() == nil {
-		if !r.Maintain(ctx, time.Now()) {
+		r.maintenanceMutex.Lock()
+		more := r.Maintain(ctx, time.Now())
+		r.maintenanceMutex.Unlock()
+		if !more {
 			select {
 			case <-ctx.Done():
 			case <-r.maintenanceRequests:

@@ -120,6 +120,7 @@ type Replica struct {
 	forgetter                         forgetter
 	digester                          stateDigester
 	maintenanceRequests, tickRequests chan struct{}
+	maintenanceMutex                  sync.Mutex
 
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
 	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the
