@@ -178,7 +178,7 @@ func (p *patcher) applyPatch(target *store.Operation, operation *Operation, patc
 	if (len(live) == 0 || live[0].Deleted) && patch.IgnorePrevious() && !operation.isConditional() {
 		unmerged = live // The caller has edited a value that somebody has deleted meanwhile, so the delete stays a conflict.
 	}
-	used := usedDot{key: operation.Key, last: p.node.patchWriters.getLastDot(operation.Key)}
+	used := usedDot{key: operation.Key, last: p.node.patchWriters.getLastDot(operation.Key, p.node.store.CountClockJumps())}
 	used.next = merged.NextDot(used.last, p.startTime.UnixMilli())
 	result, err := merged.Apply(patch, used.next, operation.namesVersions())
 	if err != nil {

@@ -18,6 +18,8 @@ type patchWriters struct {
 	seed  maphash.Seed
 	mutex sync.Mutex
 	dots  *simplelru.LRU[uint64, document.Dot]
+	// clockJumpCount is that of the last call of getLastDot.
+	clockJumpCount uint64
 }
 
 func newPatchWriters() *patchWriters {
@@ -25,10 +27,14 @@ func newPatchWriters() *patchWriters {
 	return &patchWriters{seed: maphash.MakeSeed(), dots: dots}
 }
 
-// getLastDot returns zero for an unknown key.
-func (w *patchWriters) getLastDot(key string) document.Dot {
+// getLastDot returns zero for an unknown key. A new clockJumpCount ends all writers, since the machine may have been cloned or reverted with its memory.
+func (w *patchWriters) getLastDot(key string, clockJumpCount uint64) document.Dot {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if clockJumpCount != w.clockJumpCount {
+		w.clockJumpCount = clockJumpCount
+		w.dots.Purge()
+	}
 	dot, _ := w.dots.Get(maphash.String(w.seed, key))
 	return dot
 }

@@ -67,7 +67,8 @@ CPU time in µs per key, for 50,000 of those orders, read with a Zipf distributi
 
 A process that is cloned with its memory continues its writers twice, and the later copy's vector claims the other's edits. No live version can have seen the last edit of another, so such a claim proves a clone or a duplicate.
 Keeping only that last edit reported one patch per copy. Keeping all edits of that writer reports all of them at the first merge. They are kept as conflicts that cannot win, so a duplicate version changes no value.
-The proof is lost once another writer has patched on top, which remains a known issue.
+The proof is lost once another writer has patched on top. The clone's version then equals, byte for byte, that of a writer which has replaced its own edit, so no merge can report it.
+Only a writer per edit avoids that, for 26% more bytes per value and a limit of 4,096 edits. A relay instead ends its writers when its clock jumps, as it does for the dots of blocks. The rest is a stated limit.
 
 ## What went wrong
 

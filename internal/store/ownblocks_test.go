@@ -82,6 +82,9 @@ func TestClockJumpDrawsANewWriter(t *testing.T) {
 		}
 		previous = writer
 	}
+	if now = now.Add(time.Minute); s.CountClockJumps() != 3 {
+		t.Errorf("CountClockJumps = %d, expected 3", s.CountClockJumps())
+	}
 }
 
 // destroyEverywhere flips the byte at distance from each occurrence of marker outside the index.

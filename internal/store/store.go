@@ -171,6 +171,7 @@ type Store struct {
 	// observedClock is the Unix time in milliseconds of the last ObserveClock, or 0. hasClockJumped holds until the next write.
 	observedClock  atomic.Int64
 	hasClockJumped atomic.Bool
+	clockJumpCount atomic.Uint64
 
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64

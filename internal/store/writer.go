@@ -17,9 +17,7 @@ func (s *Store) chooseWriter(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if s.observedClock.Load() != 0 {
-		s.ObserveClock()
-	}
+	s.CountClockJumps()
 	if s.hasClockJumped.Swap(false) || !entry.EndsWith(last.Ref()) || last.Dot.Sequence == block.MaxSequence {
 		s.drawWriter(now)
 	}
@@ -38,6 +36,15 @@ func (s *Store) ObserveClock() {
 	now := s.options.Now().UnixMilli()
 	if previous := s.observedClock.Swap(now); previous != 0 && max(now-previous, previous-now) > maxClockStep.Milliseconds() {
 		s.hasClockJumped.Store(true)
+		s.clockJumpCount.Add(1)
 		s.localWriter.Store(0)
 	}
+}
+
+// CountClockJumps repeats ObserveClock if that was ever called, and returns the number of jumps that it has found.
+func (s *Store) CountClockJumps() uint64 {
+	if s.observedClock.Load() != 0 {
+		s.ObserveClock()
+	}
+	return s.clockJumpCount.Load()
 }
