@@ -20,7 +20,7 @@ var (
 	ErrTooLarge = block.ErrTooLarge
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
 	ErrConditionFailed = store.ErrConditionFailed
-	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a snapshot or a restore has voided.
+	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a restore or a purge has voided, or for a feed a snapshot.
 	// A watch also gets it if a purge lets an edit win that is older than the purged tombstone.
 	ErrCursorExpired = errors.New("cursor has expired")
 	// ErrStorage is a failed disk write or fsync. Everything acknowledged earlier is intact.

@@ -86,8 +86,8 @@ func TestSnapshotReplacesOverwrittenHistory(t *testing.T) {
 	if versions, err := tablet.Versions(t.Context(), "shared"); err != nil || len(versions) != 2 {
 		t.Fatalf("versions = %+v, %v, expected both edits", versions, err)
 	}
-	if _, err := tablet.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
-		t.Fatalf("Watch from before the snapshot = %v, expected ErrCursorExpired", err)
+	if event, err := readWatchEvent(t, tablet, &cursor); err != nil || !strings.HasPrefix(event.Key, "key/") {
+		t.Fatalf("the watch from before the snapshot gave %+v, %v, expected a changed key", event, err)
 	}
 	requireNoError(t, tablet.Close())
 	requireSameState(t, relay, fleet.open("tablet", identity.RoleTablet))
@@ -141,7 +141,7 @@ func TestSnapshotFromACutOffRelayReachesTheOtherRelay(t *testing.T) {
 	}
 }
 
-func TestOpenWatchExpiresAtASnapshot(t *testing.T) {
+func TestOpenWatchCrossesASnapshot(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
@@ -155,9 +155,10 @@ func TestOpenWatchExpiresAtASnapshot(t *testing.T) {
 	requireNoError(t, err)
 	relay = fleet.open("relay", identity.RoleRelay, tablet)
 	for event, err := range events {
-		if !errors.Is(err, dagkv.ErrCursorExpired) {
-			t.Fatalf("the watch gave %+v, %v, expected ErrCursorExpired", event, err)
+		if err != nil || string(event.Value) != "in the snapshot" || tablet.Status().PrunedBlocks == 0 {
+			t.Fatalf("the watch gave %+v, %v, expected the version of the snapshot", event, err)
 		}
+		break
 	}
 
 	// A new watch reports neither the snapshot's versions nor less than the later writes.

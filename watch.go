@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"math"
 	"slices"
-	"strings"
 	"time"
 	"weak"
 
@@ -17,24 +15,8 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// watchCursor is a position in the merge log. The log is this replica's own order,
-// so a cursor also names the timeline, which a restore or a wipe replaces.
-type watchCursor struct {
-	timeline, position uint64
-	// operation is the index of the next operation in the block at position.
-	operation int
-	purges    watchPurges
-}
-
-const (
-	watchCursorFormat = "%x-%d-%d.%d-%d"
-	// watchProgressInterval is the least time between two calls of WatchOptions.OnProgress.
-	watchProgressInterval = time.Second
-)
-
-func (c watchCursor) String() string {
-	return fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation, c.purges.firstPosition, c.purges.maxTime)
-}
+// watchProgressInterval is the least time between two calls of WatchOptions.OnProgress.
+const watchProgressInterval = time.Second
 
 // Watch yields the current winner of each key whose winner changes after Watch returns,
 // or after options.Cursor. For a patched key it yields the merged document, also when a version loses to the winner. It never yields an older version of a key after a
@@ -74,35 +56,6 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 	}, nil
 }
 
-// getWatchTimeline also changes when versions are added or removed without a log position, for which a watch has no event.
-// A rebuild increments the replica's timeline, so the count takes the upper bits.
-func (r *replicaRun) getWatchTimeline(view *store.View) uint64 {
-	return r.replica.Timeline() ^ view.CorrectionCount<<32
-}
-
-func (n *Node) resolveCursor(text string) (watchCursor, error) {
-	view := n.store.View()
-	present := watchCursor{timeline: n.getWatchTimeline(view), position: view.End}
-	if text == "" {
-		return present, nil
-	}
-	var cursor watchCursor
-	_, err := fmt.Sscanf(text, watchCursorFormat,
-		&cursor.timeline, &cursor.position, &cursor.operation, &cursor.purges.firstPosition, &cursor.purges.maxTime)
-	// The cursor of an earlier release ends before the purges.
-	if earlierText, _, _ := strings.Cut(cursor.String(), "."); text == earlierText && cursor.operation >= 0 {
-		if view.Purges.Exist() {
-			return cursor, fmt.Errorf("%w: it is from an earlier release, and does not record the purges that the watch has passed", ErrCursorExpired)
-		}
-	} else if err != nil || cursor.String() != text || cursor.operation < 0 {
-		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
-	}
-	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < view.Horizon.End {
-		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot, a prune or an edit that a purge has uncovered", ErrCursorExpired)
-	}
-	return cursor, nil
-}
-
 // checkFirstEvent returns ErrDamaged if a watch from start would end with it at once.
 // An HTTP client learns the cause of a failed stream only from the refusal of its last cursor.
 func (n *Node) checkFirstEvent(start watchCursor, options WatchOptions) error {
@@ -133,6 +86,7 @@ type watcher struct {
 	// purgeSearchEnd is the position up to which cursor.purges is complete, if that is beyond the cursor.
 	purgeSearchEnd uint64
 	merges         reportedMerges
+	holePage       holePage
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
@@ -188,16 +142,19 @@ func (w *watcher) waitForView(ctx context.Context, view *store.View) error {
 	return err
 }
 
-// readEvent advances through the pack at the cursor, up to position end. It returns the zero Event if it finds none there.
+// readEvent advances through the pack or the hole at the cursor, up to position end. It returns the zero Event if it finds none there.
 // checkPurges adds the cursor.
 func (w *watcher) readEvent(end uint64) (Event, error) {
 	source := <-w.node.readBudget.watchSlots
 	defer func() { w.node.readBudget.watchSlots <- source }()
-	w.node.store.LockPositions()
-	defer w.node.store.UnlockPositions()
-	if view := w.node.store.View(); w.cursor.timeline != w.node.getWatchTimeline(view) || w.cursor.position < view.Horizon.End {
+	view := w.node.store.View()
+	if w.node.isCursorExpired(w.cursor, view) {
 		return Event{}, ErrCursorExpired
 	}
+	if hole, _ := view.FindNextHole(w.cursor.position); hole.Contains(w.cursor.position) {
+		return w.readHoleEvent(view, hole)
+	}
+	w.cursor.holeEnd, w.cursor.holeKey = 0, "" // Only a client's own text has them here.
 	source, err := w.loadPack()
 	if err != nil {
 		return Event{}, err
@@ -240,19 +197,42 @@ func (w *watcher) loadPack() (*store.LogPack, error) {
 }
 
 // readWinner returns the zero Record unless the block at the cursor is to be reported for the key of its operation index.
-func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, err error) {
+func (w *watcher) readWinner(source *store.LogPack, index int) (Record, error) {
 	content, hash := &source.Blocks[w.cursor.position-source.First], &source.Hashes()[w.cursor.position-source.First]
-	operation, key := &content.Operations[index], content.Operations[index].Key
+	operation, version := &content.Operations[index], Version(content.GetVersion(index, hash).String())
+	record, err := w.readRecord(operation.Key, source, version, func(live []store.Entry, includesLosers bool) bool {
+		return w.isReported(operation, live, includesLosers)
+	})
+	if !errors.Is(err, ErrNotFound) {
+		return record, err
+	}
+	// The key was purged before the cursor reached its tombstone.
+	if operation.Deleted && !operation.Purged {
+		return Record{Key: string(operation.Key), Version: version, Deleted: true}, nil
+	}
+	return Record{}, nil
+}
+
+// readRecord returns the winner of key if isReported accepts its live versions, or its merged document if that accepts them with
+// the losers. Otherwise it returns the zero Record. source and version are the pack and the operation at the cursor, if any.
+func (w *watcher) readRecord(key []byte, source *store.LogPack, version Version, isReported func(live []store.Entry, includesLosers bool) bool) (record Record, err error) {
+	w.node.store.LockPositions()
+	defer w.node.store.UnlockPositions()
+	if w.node.isCursorExpired(w.cursor, w.node.store.View()) {
+		return Record{}, ErrCursorExpired
+	}
 	err = w.node.readVersions(key, func(live []store.Entry) (err error) {
 		record = Record{}
-		isReported := w.isReported(operation, live, w.options.Conflicts)
-		if !isReported && (w.options.Raw || !w.isReported(operation, live, true) || w.merges.hasLoser(string(key), Version(content.GetVersion(index, hash).String()))) {
+		isChanged := isReported(live, w.options.Conflicts)
+		if !isChanged && (w.options.Raw || !isReported(live, true) || w.merges.hasLoser(string(key), version)) {
 			return nil
 		}
 		readContent := func(entry store.Entry) (store.Content, error) {
 			// The current pack has the values of the next events too.
-			if content, found := store.FindContent(source, entry); found {
-				return content, nil
+			if source != nil {
+				if content, found := store.FindContent(source, entry); found {
+					return content, nil
+				}
 			}
 			return w.node.store.ReadContent(key, entry)
 		}
@@ -263,19 +243,12 @@ func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, e
 		}
 		if isMerged {
 			w.merges.addMerge(record.Key, live)
-		} else if !isReported {
+		} else if !isChanged {
 			record = Record{} // A version that loses changes only a document.
 		}
 		return err
 	})
-	if !errors.Is(err, ErrNotFound) {
-		return record, err
-	}
-	// The key was purged before the cursor reached its tombstone.
-	if operation.Deleted && !operation.Purged {
-		return Record{Key: string(key), Version: Version(content.GetVersion(index, hash).String()), Deleted: true}, nil
-	}
-	return Record{}, nil
+	return record, err
 }
 
 // isReported relies on a version being greater than all that it supersedes, so that a winner changes only

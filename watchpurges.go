@@ -60,6 +60,13 @@ func (p *watchPurges) addOperation(operation *block.Operation, position uint64) 
 	}
 }
 
+// addHole takes any purge since the start of hole for one of a watched key, with the greatest tombstone of all purges.
+func (p *watchPurges) addHole(view *store.View, hole store.Hole) {
+	if hasPurgeFrom(view, hole.First) {
+		p.firstPosition, p.maxTime = min(cmp.Or(p.firstPosition, hole.First), hole.First), max(p.maxTime, view.Purges.Claims.GetTimeLimit()-1)
+	}
+}
+
 // checkPurges keeps the versions of each key ascending. A purge is the only way for a winner to decrease: it uncovers an edit that its
 // tombstones had not seen. The consumer would keep the tombstone, so the cursor expires. A lesser tombstone gives way to the purged one.
 func (w *watcher) checkPurges(ctx context.Context, record Record) (Event, error) {
@@ -81,6 +88,8 @@ func (w *watcher) checkPurges(ctx context.Context, record Record) (Event, error)
 		return Event{}, err
 	case isPurged && event.Deleted:
 		event.Version = Version(slices.MaxFunc(tombstones, block.Version.Compare).String())
+	case event.Version == "":
+		event.Version = Version(block.Version{Time: purges.maxTime, HashPrefix: math.MaxUint64}.String())
 	case isPurged || purges.firstPosition < w.run.store.View().Horizon.End:
 		return Event{}, errWatchPurged
 	}
@@ -97,6 +106,12 @@ func (w *watcher) searchLaterPurges(ctx context.Context) (err error) {
 }
 
 func (w *watcher) searchNextPack() error {
+	view := w.run.store.View()
+	if hole, _ := view.FindNextHole(w.purgeSearchEnd); hole.Contains(w.purgeSearchEnd) && hole.First > 0 {
+		w.cursor.purges.addHole(view, hole)
+		w.purgeSearchEnd = hole.End
+		return nil
+	}
 	slot := <-w.node.readBudget.watchSlots
 	defer func() { w.node.readBudget.watchSlots <- slot }()
 	source, err := w.run.store.ReadPack(w.purgeSearchEnd, store.DecodeSharedIfLarge)

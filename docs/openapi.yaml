@@ -751,7 +751,7 @@ components:
       headers:
         Dagkv-Ticket: {description: A new ticket. An import has none., schema: {type: string}}
       content: *errorContent
-    CursorExpired: {description: "A prune, a snapshot, a restore or a late edit after a purge has voided the cursor.", content: *errorContent}
+    CursorExpired: {description: "A prune, a restore or a purge has voided the cursor, or for a change feed a snapshot.", content: *errorContent}
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}

@@ -38,6 +38,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Snapshots and pruning
 
 - [Snapshots as a difference from a pinned view](snapshots.md)
+- [Watches across holes](watches-across-holes.md)
 - [The state merge](state-merge.md)
 - [Exact state merges](exact-merges.md)
 - [State merges by name, and their verification](merge-by-name.md)
