@@ -14,12 +14,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/norvane/dagkv/internal/apitoken"
+	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
@@ -62,6 +65,7 @@ type Node struct {
 	patchWriters  *patchWriters
 	directories   subdirectories
 	revocations   *revocation.Store
+	tokens        *apitoken.Store
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -119,6 +123,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
 	n.syncMode, n.patchWriters = options.SyncMode, newPatchWriters()
+	n.tokens = apitoken.NewStore(fileutil.Disk, filepath.Join(options.DataDirectory, control.DirectoryName))
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
@@ -179,6 +184,7 @@ func (n *Node) close() (err error) {
 		err = n.overlay.Close()
 	}
 	n.tasks.Wait()
+	n.tokens.Close()
 	n.stopRun(n.getRun(), ErrClosed)
 	n.storeGate.Lock()
 	defer n.storeGate.Unlock()

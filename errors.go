@@ -16,6 +16,8 @@ var (
 	ErrNotReady = errors.New("node is not ready")
 	// ErrInvalid is an argument that can never be accepted.
 	ErrInvalid = errors.New("invalid argument")
+	// ErrForbidden is a call that the API token, or the device's grant, does not permit.
+	ErrForbidden = errors.New("forbidden")
 	// ErrTooLarge is a key, value, batch or result past its limit.
 	ErrTooLarge = block.ErrTooLarge
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.

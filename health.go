@@ -129,7 +129,7 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 	case status.SnapshotBytes > 0 && !status.SnapshotSuspended:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
 	case !download.IsInFlight() || status.MissingBlocks+status.StagedBlocks > 0 && !isAbandoned(status):
-		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d staged, %d missing",
+		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d waiting for earlier ones, %d missing",
 			formatCount(status.LagBlocks, "block"), describeBacklog(download), status.StagedBlocks, status.MissingBlocks), ""}
 	case !upload.IsInFlight():
 		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status) + describeBacklog(upload), ""}
@@ -139,7 +139,7 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 		message += ", except for " + formatCount(inFlightCount, "block") + " in flight"
 	}
 	if isAbandoned(status) {
-		message += "; no peer offers the ancestors of " + formatCount(status.StagedBlocks, "staged block") + " (dagkv export --staged, dagkv drop-staged)"
+		message += "; no peer offers the earlier writes that " + formatCount(status.StagedBlocks, "received block") + " must wait for (dagkv export --staged, dagkv drop-staged)"
 	}
 	if status.Role == string(identity.RoleRelay) && status.PrunedBlocks > 0 {
 		message += "; this relay has every value, but its history lacks " + formatCount(status.PrunedBlocks, "block")
@@ -305,7 +305,7 @@ func isAbandoned(status Status) bool {
 
 func describeOldestMissingBlock(status Status, now time.Time) string {
 	oldest := status.Missing[0]
-	return fmt.Sprintf("%s missing, %d staged; %s has been unavailable for %s (last error: %s)",
+	return fmt.Sprintf("%s missing, %d waiting for them; %s has been unavailable for %s (last error: %s)",
 		formatCount(status.MissingBlocks, "block"), status.StagedBlocks, oldest.Block, now.Sub(oldest.Since).Round(time.Second), oldest.LastError)
 }
 

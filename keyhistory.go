@@ -110,6 +110,11 @@ func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []Ke
 		if len(walk.pending) == 0 && walk.hasUnreportedGap {
 			step.Truncated, walk.hasUnreportedGap = true, false
 		}
+		superseded := make([]Version, len(step.supersedes))
+		for i, version := range step.supersedes {
+			superseded[i] = Version(version.String())
+		}
+		step.Supersedes = JoinVersions(superseded)
 		step.Value, step.Time = bytes.Clone(step.Value), step.writeTime
 		page, sizeBytes = append(page, step.KeyVersion), sizeBytes+len(step.Value)
 	}

@@ -125,6 +125,8 @@ type KeyVersion struct {
 	Author  string
 	// Time is that of the version. History gives that of its block if that is stored, which follows the author's clock.
 	Time time.Time
+	// Supersedes is set only by History, if the block is stored. It has the versions that the author replaced.
+	Supersedes VersionList
 	// Truncated is set only by History. It says that this replica lacks a version that this one superseded, or cannot tell which it did.
 	// On the last version, it also says that other versions may be missing.
 	Truncated bool

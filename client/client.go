@@ -21,6 +21,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/apitoken"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -114,10 +115,10 @@ func NewFromDirectory(dataDirectory string) (*Client, error) {
 // Close releases idle connections.
 func (c *Client) Close() { c.HTTPClient.CloseIdleConnections() }
 
-// StatusPageURL returns a link to the status page. It grants access to the
-// status, the fleet's devices and the names of conflicting keys, but to no value and no write.
+// StatusPageURL returns a link to the status page. Within the access of the client's token, it
+// shows the status, the fleet's devices and the names of conflicting keys, but no value. It ends with that token.
 func (c *Client) StatusPageURL() string {
-	return c.baseURL + "/?" + protocol.ViewTokenParameter + "=" + protocol.DeriveViewToken(c.token)
+	return c.baseURL + "/?" + protocol.ViewTokenParameter + "=" + apitoken.DeriveViewSecret(c.token)
 }
 
 // Option modifies one call.

@@ -1,4 +1,9 @@
-# Example Prometheus alerts for relays. /metrics needs the API token:
+# Example Prometheus alerts for relays. /metrics needs a token, and one with the access "metrics" reads no key and no value:
+#
+#   (umask 077; dagkv token create --data /var/lib/dagkv --name prometheus --access metrics > /etc/prometheus/dagkv-token)
+#   chown prometheus /etc/prometheus/dagkv-token
+#
+# A token belongs to one relay, so give each relay a scrape config of its own, with labels: {job: dagkv}.
 #
 #   scrape_configs:
 #     - job_name: dagkv

@@ -32,6 +32,7 @@ paths:
         "304": {description: The version matches If-None-Match.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -57,6 +58,7 @@ paths:
         "200": {$ref: "#/components/responses/Written"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/StaleTicket"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -98,6 +100,7 @@ paths:
         "304": {description: The ETag matches If-None-Match.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -146,6 +149,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Versions"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -170,6 +174,7 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
@@ -191,6 +196,7 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Document"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
@@ -216,6 +222,7 @@ paths:
           description: The blocks are removed. Those that a peer has merged are fetched again.
           content: {application/json: {schema: {type: object, required: [dropped_blocks], properties: {dropped_blocks: {type: integer}}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
 
   /v1/acknowledge-loss:
     post:
@@ -224,6 +231,7 @@ paths:
       responses:
         "200": {description: The node reports no lost writes., content: {application/json: {schema: {type: object}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
 
   /v1/force-ready:
     post:
@@ -232,6 +240,7 @@ paths:
       responses:
         "200": {description: The node serves data., content: {application/json: {schema: {type: object}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/changes:
@@ -254,6 +263,7 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Change"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/CursorExpired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
@@ -286,6 +296,7 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/KeyVersion"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/CursorExpired"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -321,6 +332,7 @@ paths:
                   version: {type: string, description: "The new write, if there is one."}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
@@ -365,6 +377,7 @@ paths:
         "200": {$ref: "#/components/responses/Imported"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/StaleTicket"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -382,6 +395,7 @@ paths:
             application/json:
               schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/watch:
@@ -405,6 +419,7 @@ paths:
             text/event-stream: {schema: {type: string}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/CursorExpired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
@@ -421,6 +436,7 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
 
   /v1/until-current:
     get:
@@ -435,21 +451,44 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
 
   /v1/status/conflicts:
     get:
       operationId: getConflictSummary
-      summary: List the first 50 conflicting keys without values, from a cache
+      summary: List up to 50 conflicting keys without values, from a cache
       security: *viewSecurity
+      parameters:
+        - {name: search, in: query, description: "Select the keys that contain this, in any case.", schema: {type: string}}
+        - {name: start_after, in: query, description: The last key of the previous page., schema: {type: string}}
       responses:
         "200":
           description: The summary.
           content:
             application/json: {schema: {$ref: "#/components/schemas/ConflictSummary"}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/status/record:
+    get:
+      operationId: getRecordSummary
+      summary: Describe a key for people, with its members, its conflicts and a page of its history
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - {name: start_after, in: query, description: The next_page of the previous response., schema: {type: string}}
+      responses:
+        "200":
+          description: The summary. Its texts are for display, and end after 2,000 bytes.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/RecordSummary"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
 
   /v1/status/unsent:
     get:
@@ -463,6 +502,7 @@ paths:
             application/json:
               schema: {type: object, required: [operation_count, is_exact], properties: {operation_count: {type: integer}, is_exact: {type: boolean}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/status/fleet:
@@ -482,6 +522,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/FleetSummary"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/fleet:
@@ -498,6 +539,7 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/FleetDevice"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/verify:
@@ -520,6 +562,7 @@ paths:
                   problem_count: {type: integer}
                   problems: {type: array, maxItems: 100, items: {type: string}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/backup:
@@ -532,6 +575,7 @@ paths:
       responses:
         "200": {description: The archive., content: {application/x-tar: {schema: {type: string, format: binary}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
 
@@ -547,6 +591,7 @@ paths:
             application/vnd.ipld.car: {schema: {type: string, format: binary}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
     post:
@@ -557,6 +602,7 @@ paths:
         "200": {$ref: "#/components/responses/Imported"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/revocations:
@@ -579,6 +625,7 @@ paths:
                       required: [name, time]
                       properties: {name: {type: string}, time: {type: string, format: date-time}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
     post:
       operationId: addRevocation
       summary: Save and spread revocations that the fleet CA signed
@@ -596,6 +643,49 @@ paths:
                 properties: {confirmed: {type: boolean, description: A peer has confirmed within 10 s that it has saved them too.}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the further API tokens by name, without their secrets
+      responses:
+        "200":
+          description: The tokens.
+          content:
+            application/json:
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createToken
+      summary: Create an API token of this node
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+      responses:
+        "200":
+          description: The token is on stable storage. The node cannot show its secret again.
+          content:
+            application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke an API token, and end its open requests
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The revocation is on stable storage., content: {application/json: {schema: {type: object}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/sync-mode:
@@ -605,6 +695,7 @@ paths:
       responses:
         "200": {description: The mode., content: {application/json: {schema: {$ref: "#/components/schemas/SyncMode"}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
     put:
       operationId: setSyncMode
       summary: Allow all traffic, only the upload of a tablet's writes, or none, until the node stops
@@ -615,6 +706,7 @@ paths:
         "200": {description: The new mode., content: {application/json: {schema: {$ref: "#/components/schemas/SyncMode"}}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/network-changed:
@@ -624,6 +716,7 @@ paths:
       responses:
         "200": {description: The node is reconnecting., content: {application/json: {schema: {type: object}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
 
   /:
     get:
@@ -662,6 +755,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Text"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
 
   /debug/faults:
     put:
@@ -682,6 +776,7 @@ paths:
         "200": {description: The faults now in effect., content: *faultsContent}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
 
   /debug/pprof/{profile}:
@@ -695,6 +790,7 @@ paths:
       responses:
         "200": {description: The profile., content: {"*/*": {schema: {type: string, format: binary}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
 
 components:
   securitySchemes:
@@ -745,6 +841,7 @@ components:
       content: &errorContent
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
     Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
+    Forbidden: {description: "The token lacks the access level, or is limited to other datasets.", content: *errorContent}
     NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
     StaleTicket:
       description: The write would supersede a version that is newer than its ticket.
@@ -775,7 +872,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid, not_relay, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
+              enum: [invalid, not_relay, unauthorized, forbidden, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
                      too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage, outcome_unknown]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
@@ -866,6 +963,7 @@ components:
         deleted: {type: boolean}
         author: {type: string}
         time: {type: string, format: date-time}
+        supersedes: {type: array, items: {type: string}, description: "Only in a key's history. The versions that this one replaced."}
         truncated: {type: boolean, description: "Only in a key's history. The node lacks a version that this one superseded, or cannot tell which it did."}
     Change:
       oneOf:
@@ -961,6 +1059,47 @@ components:
             allOf:
               - $ref: "#/components/schemas/FleetCounts"
               - {type: object, required: [time], properties: {time: {type: string, format: date-time}}}
+    Token:
+      type: object
+      required: [name, access]
+      properties:
+        name: {type: string}
+        access: {type: string, enum: [metrics, read, write, admin]}
+        datasets: {type: array, items: {type: string}, description: "Limits the token to these datasets, unless it is empty."}
+        time: {type: string, format: date-time, readOnly: true}
+    RecordSummary:
+      type: object
+      required: [key, state, members, conflicts, conflict_count, history, is_history_truncated, similar_keys]
+      properties:
+        key: {type: string}
+        state: {type: string, enum: [present, deleted, absent]}
+        members: {type: array, items: {$ref: "#/components/schemas/MemberText"}}
+        conflicts: {type: array, items: {$ref: "#/components/schemas/MemberText"}}
+        conflict_count: {type: integer}
+        history:
+          type: array
+          items:
+            type: object
+            required: [author, time, deleted, is_compared, changes, change_count]
+            properties:
+              author: {type: string}
+              time: {type: string, format: date-time}
+              deleted: {type: boolean}
+              is_compared: {type: boolean, description: The node has read the versions that this one superseded.}
+              changes: {type: array, items: {type: object, required: [path], properties: {path: {type: string}, old: {type: string}, new: {type: string}}}}
+              change_count: {type: integer}
+        next_page: {type: string}
+        is_history_truncated: {type: boolean}
+        similar_keys: {type: array, items: {type: string}, description: Up to 20 keys that start with an absent one.}
+    MemberText:
+      type: object
+      required: [path, text]
+      properties:
+        path: {type: string, description: A JSON Pointer. It is empty for a whole value.}
+        text: {type: string}
+        kind: {type: string, description: "Of a conflict: value, removed, total or truncated."}
+        author: {type: string}
+        time: {type: string, format: date-time}
     ConflictSummary:
       type: object
       required: [conflicts, truncated, time]

@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An oracle that is told of no fork](simulator-oracle.md)
 - [Running the regression tests in CI, in less time](ci-time.md)
 - [Checking the promises from outside](checker.md)
+- [API tokens, and the lookup of a record](tokens-and-lookup.md)
 - [Auditing the promises](audit.md)
 - [Faults found by use and by reading](review.md)
 - [Changes to checkers and fault tests](test-changes.md)

@@ -40,12 +40,7 @@ attention first, and a verdict. A pipe, a file or --json gets JSON Lines, sorted
 		if session.output.isTerminal && !session.output.asJSON {
 			return printFleetTable(session.output, devices, isFiltered, time.Now())
 		}
-		for _, device := range devices {
-			if err := session.output.printJSON(device); err != nil {
-				return err
-			}
-		}
-		return nil
+		return printJSONLines(session.output, devices)
 	})
 }
 

@@ -23,7 +23,7 @@ depot-2  relay   Relay offline                unknown      0       0 when last h
 van\t7   tablet  Offline with unsent changes  3 hours ago  900     4 when last heard  depot-1  v1\u001b
 depot-1  relay   Up to date                   now          0       0                  depot-1  v2
 
-1 of 3 devices is up to date. 2 need attention.
+Relay offline: depot-2. 1 of 3 devices is up to date. 2 need attention.
 `
 	var output strings.Builder
 	if err := printFleetTable(&output, devices, false, now); err != nil || output.String() != expected {

@@ -54,6 +54,15 @@ func (p *printer) printJSON(body any) error {
 	return p.printJSONLine(line)
 }
 
+func printJSONLines[Line any](p *printer, lines []Line) error {
+	for _, line := range lines {
+		if err := p.printJSON(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // printJSONLine escapes for a terminal what JSON allows raw, such as C1 controls. The result is equivalent JSON.
 func (p *printer) printJSONLine(line []byte) error {
 	if p.isTerminal {

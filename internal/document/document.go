@@ -146,6 +146,14 @@ func (d *Document) IsPatched() bool {
 	return len(d.vector.dots) > 0
 }
 
+// GetLastEditTime returns the time of the patch that wrote the parsed version, as in Conflict.Time, or 0 for a value that was put.
+func (d *Document) GetLastEditTime() uint64 {
+	if len(d.lastEdits) == 0 {
+		return 0
+	}
+	return d.lastEdits[0].time
+}
+
 // GetOrigin returns the origin of d.
 func (d *Document) GetOrigin() Origin { return d.origin }
 

@@ -36,7 +36,7 @@ type limits struct {
 	// a budget, so that watches, which never end, cannot exclude them. The sum leaves connections for all other requests.
 	waitingCount, queuedCount int64
 	importCount               int64
-	// maintenanceCount bounds verifications, backups, history exports and staged listings together.
+	// maintenanceCount bounds verifications, backups, history exports and staged listings together, and separately the lookups of the status page.
 	maintenanceCount int64
 	// readCount bounds the reads of single keys whose size is not yet known.
 	readCount int64
@@ -55,7 +55,7 @@ var (
 
 // budgets enforce limits. A request never waits for one pool while it holds a lease of another.
 type budgets struct {
-	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots *budget.Pool
+	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots, lookupSlots *budget.Pool
 	// retainedBudget is held during waits without a bound, so no request waits for it.
 	retainedBudget *budget.Pool
 	// profileSlots is separate so that an overloaded node can be profiled.
@@ -75,6 +75,7 @@ func newBudgets(limits limits) *budgets {
 		requestBudget: newPool(limits.bodyBudgetBytes), responseBudget: newPool(limits.bodyBudgetBytes),
 		streamBudget: newPool(limits.streamCount * streamReservationBytes), retainedBudget: newPool(limits.retainedBytes),
 		importSlots: newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
+		lookupSlots:  newPool(limits.maintenanceCount),
 		waitingSlots: semaphore.NewWeighted(limits.waitingCount), queueSlots: semaphore.NewWeighted(limits.queuedCount),
 		readSlots: semaphore.NewWeighted(limits.readCount),
 	}

@@ -60,7 +60,11 @@ func (x *exchange) getConnection() *clientConnection {
 	return connection
 }
 
+// requireConnected fails once the client has closed the connection, or its token is revoked.
 func (x *exchange) requireConnected() error {
+	if x.isRevoked() {
+		return errRevoked
+	}
 	if x.getConnection().querySocket(isPeerClosed) {
 		return errDisconnected
 	}

@@ -46,13 +46,17 @@ type exchange struct {
 	// afterError runs between the error response and the draining of the request body.
 	afterError func()
 
+	authorization dagkv.TokenAuthorization
+	// stopInterrupting undoes interruptOnRevocation.
+	stopInterrupting func()
+
 	client budget.Client
 	// isEvicted says that a budget has revoked a lease of this request.
 	isEvicted      atomic.Bool
 	budgets        *budgets
 	retainedLease  *budget.Lease
 	hasWaitingSlot bool
-	// isResponding is statusCode != 0 for other goroutines. isResponseAborted says that an eviction has interrupted the response.
+	// isResponding is statusCode != 0 for other goroutines. isResponseAborted says that an eviction or a revocation has interrupted the response.
 	isResponding, isResponseAborted atomic.Bool
 }
 
@@ -88,10 +92,21 @@ func (x *exchange) WriteHeader(statusCode int) {
 func (x *exchange) startResponse(statusCode int) {
 	x.statusCode = statusCode
 	x.isResponding.Store(true)
-	if x.isEvicted.Load() {
-		// The read deadline of the eviction may have canceled the context of the connection, and so of its later requests.
+	if x.getInterruption() != nil {
+		// The read deadline of the interruption may have canceled the context of the connection, and so of its later requests.
 		x.Header().Set("Connection", "close")
 	}
+}
+
+// getInterruption returns the reason for which the server has ended the request's transfers, or nil.
+func (x *exchange) getInterruption() error {
+	switch {
+	case x.isRevoked():
+		return errRevoked
+	case x.isEvicted.Load():
+		return errEvicted
+	}
+	return nil
 }
 
 // evict interrupts the transfer in which the client has stalled. A client that has stalled in its body still gets the error.
@@ -110,6 +125,10 @@ func (x *exchange) evict() {
 }
 
 func (x *exchange) Write(data []byte) (writtenBytes int, err error) {
+	// A body of known length is the result of a call that began before the revocation.
+	if x.isRevoked() && x.Header().Get("Content-Length") == "" {
+		return 0, errRevoked
+	}
 	if x.statusCode == 0 {
 		x.startResponse(http.StatusOK)
 	}
@@ -217,16 +236,16 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	if length := x.request.ContentLength; !x.bodyConsumed && (b.readBytes == 0 || length < 0 || length > unbudgetedBodyBytes) {
 		_ = x.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
 	}
-	if x.isEvicted.Load() {
-		return 0, errEvicted
+	if err := x.getInterruption(); err != nil {
+		return 0, err
 	}
 	x.client.BlockedCount.Add(1)
 	count, err := x.request.Body.Read(buffer)
 	x.client.BlockedCount.Add(-1)
 	x.client.ProgressBytes.Add(int64(count))
 	b.readBytes += int64(count)
-	if x.isEvicted.Load() {
-		return 0, errEvicted
+	if err := x.getInterruption(); err != nil {
+		return 0, err
 	}
 	x.bodyConsumed = err != nil
 	switch {

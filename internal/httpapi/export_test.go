@@ -29,7 +29,7 @@ func (s *Server) FindPattern(path string) string {
 // ReplaceScan makes GET /v1/kv stream the given sequence.
 func (s *Server) ReplaceScan(scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) {
 	matched, _ := s.matchRoute("/v1/kv")
-	matched.handlers[http.MethodGet] = func(x *exchange) error { return streamScan(x, scan) }
+	matched.handlers[http.MethodGet] = endpoint{dagkv.TokenRead, func(x *exchange) error { return streamScan(x, scan) }}
 }
 
 // ExhaustBudgets takes all of the request and response budgets, and returns the function that releases them.
@@ -63,4 +63,10 @@ func (s *Server) ReplaceFleet(getFleet func() ([]dagkv.FleetDevice, error)) { s.
 // ExhaustRetainedBudget takes all of the budget for waiting requests, and returns nil if a request holds a part of it.
 func (s *Server) ExhaustRetainedBudget() *budget.Lease {
 	return s.retainedBudget.TryAcquire(s.limits.retainedBytes, &budget.Client{})
+}
+
+// GetAccess returns the declared level of an element of ListEndpoints, and whether it has a scope.
+func (s *Server) GetAccess(method, pattern string) (access dagkv.TokenAccess, hasScope bool) {
+	matched, _ := s.matchRoute(pattern)
+	return matched.handlers[method].access, matched.traits&(ofDataset|ofNode) != 0
 }

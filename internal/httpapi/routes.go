@@ -2,28 +2,29 @@ package httpapi
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"io"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-// accessLevel orders what a request may do.
-type accessLevel int
+// routeTraits decide, with the access level, which tokens a route accepts.
+type routeTraits int
 
 const (
-	accessPublic accessLevel = iota
-	// accessView is granted by the view token. It exposes no value and allows no write.
-	accessView
-	accessFull
+	// ofDataset needs a token that covers the request's dataset.
+	ofDataset routeTraits = 1 << iota
+	// ofNode needs a token that is not limited to some datasets.
+	ofNode
+	// onStatusPage also accepts a view token. Such a route exposes no value and allows no write.
+	onStatusPage
 )
 
 type handlerFunc func(*exchange) error
@@ -32,7 +33,7 @@ type handlerFunc func(*exchange) error
 type route struct {
 	// pattern is a literal path, or a prefix followed by a {parameter} that takes the rest.
 	pattern  string
-	access   accessLevel
+	traits   routeTraits
 	handlers methods
 	// parameters are the query parameters of a path under apiPrefix, besides commonParameters.
 	parameters []string
@@ -44,59 +45,69 @@ var commonParameters = []string{"after", "timeout", protocol.ViewTokenParameter}
 
 var repeatableParameters = []string{"after", "rank", "add", "replace"}
 
-type methods map[string]handlerFunc
+type methods map[string]endpoint
+
+// endpoint is one method of a route, and the least access that it needs.
+type endpoint struct {
+	access dagkv.TokenAccess
+	handle handlerFunc
+}
 
 func (s *Server) buildRoutes(faultInjection bool) []route {
-	get, put, post := http.MethodGet, http.MethodPut, http.MethodPost
+	const get, put, post, patch, remove = http.MethodGet, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete
+	const monitor, read, write, admin = dagkv.TokenMetrics, dagkv.TokenRead, dagkv.TokenWrite, dagkv.TokenAdmin
 	download := func(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
 		return s.withMaintenanceSlot(newDownloadHandler(contentType, produce))
 	}
 	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "limit"}
 	routes := []route{
-		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, append([]string{"raw"}, writeParameters...)},
-		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, append([]string{"raw"}, scanParameters...)},
-		{"/v1/documents/{key}", accessFull, methods{get: s.handleGetDocument, http.MethodPatch: s.handlePatchDocument},
+		{"/v1/kv/{key}", ofDataset, methods{get: {read, s.handleGet}, put: {write, s.handlePut}, remove: {write, s.handleDelete}}, append([]string{"raw"}, writeParameters...)},
+		{"/v1/kv", ofDataset, methods{get: {read, s.withStreamLease(s.handleScan)}}, append([]string{"raw"}, scanParameters...)},
+		{"/v1/documents/{key}", ofDataset, methods{get: {read, s.handleGetDocument}, patch: {write, s.handlePatchDocument}},
 			append([]string{"wait", "rank", "add", "replace", "versions", "conflicts"}, ticketParameters...)},
-		{"/v1/documents", accessFull, methods{get: s.withStreamLease(s.handleScanDocuments)}, scanParameters},
-		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, []string{"start_after", "limit"}},
-		{"/v1/conflicts", accessFull, methods{get: s.withStreamLease(s.handleConflicts)}, scanParameters},
-		{"/v1/staged", accessFull, methods{get: s.withMaintenanceSlot(s.handleStaged), http.MethodDelete: s.withMaintenanceSlot(s.handleDropStaged)}, nil},
-		{"/v1/acknowledge-loss", accessFull, methods{post: s.handleAcknowledgeLoss}, nil},
-		{"/v1/force-ready", accessFull, methods{post: s.handleForceReady}, nil},
-		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},
-		{"/v1/import", accessFull, methods{post: s.handleImport}, append([]string{"batch_size", "overwrite"}, writeParameters...)},
-		{"/v1/ticket", accessFull, methods{get: s.handleGetTicket}, nil},
-		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts", "raw"}},
-		{"/v1/changes", accessFull, methods{get: s.handleChanges, post: s.handleLongCursor},
+		{"/v1/documents", ofDataset, methods{get: {read, s.withStreamLease(s.handleScanDocuments)}}, scanParameters},
+		{"/v1/versions/{key}", ofDataset, methods{get: {read, s.handleVersions}}, []string{"start_after", "limit"}},
+		{"/v1/conflicts", ofDataset, methods{get: {read, s.withStreamLease(s.handleConflicts)}}, scanParameters},
+		{"/v1/staged", ofDataset, methods{get: {read, s.withMaintenanceSlot(s.handleStaged)}, remove: {admin, s.withMaintenanceSlot(s.handleDropStaged)}}, nil},
+		{"/v1/acknowledge-loss", ofDataset, methods{post: {admin, s.handleAcknowledgeLoss}}, nil},
+		{"/v1/force-ready", ofDataset, methods{post: {admin, s.handleForceReady}}, nil},
+		{"/v1/batch", ofDataset, methods{post: {write, s.handleBatch}}, writeParameters},
+		{"/v1/import", ofDataset, methods{post: {write, s.handleImport}}, append([]string{"batch_size", "overwrite"}, writeParameters...)},
+		{"/v1/ticket", ofDataset, methods{get: {write, s.handleGetTicket}}, nil},
+		{"/v1/watch", ofDataset, methods{get: {read, s.handleWatch}}, []string{"prefix", "cursor", "conflicts", "raw"}},
+		{"/v1/changes", ofDataset, methods{get: {read, s.handleChanges}, post: {read, s.handleLongCursor}},
 			[]string{"since", "prefix", "limit", "follow", "gaps", "raw"}},
-		{"/v1/history/{key}", accessFull, methods{get: s.withStreamLease(s.handleKeyHistory)}, []string{"start_after", "limit"}},
-		{"/v1/revert", accessFull, methods{post: s.handleRevert}, append([]string{"author", "since", "prefix", "dry_run"}, ticketParameters...)},
-		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
-		{"/v1/until-current", accessFull, methods{get: s.handleWaitUntilCurrent}, nil},
-		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
-		{"/v1/status/unsent", accessView, methods{get: s.withStreamLease(s.handleUnsentSummary)}, nil},
-		{"/v1/status/fleet", accessView, methods{get: s.withStreamLease(s.handleFleetSummary)}, []string{"name", "condition", "limit", "window"}},
-		{"/v1/fleet", accessView, methods{get: s.withStreamLease(s.handleFleet)}, []string{"stale"}},
-		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}, nil},
-		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}, nil},
-		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}, nil},
-		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.withControlBody(s.handleAddRevocation)}, nil},
-		{"/v1/sync-mode", accessFull, methods{get: s.handleGetSyncMode, put: s.withControlBody(s.handleSetSyncMode)}, nil},
-		{"/v1/network-changed", accessFull, methods{post: s.handleNetworkChanged}, nil},
-		{"/healthz", accessPublic, methods{get: handleLiveness}, nil},
-		{"/readyz", accessPublic, methods{get: s.handleReadiness}, nil},
-		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}, nil},
-		{"/", accessView, methods{get: handleStatusPage}, nil},
-		{"/debug/pprof/{profile}", accessFull, methods{get: withLease(s.profileSlots, 1, handleProfile)}, nil},
+		{"/v1/history/{key}", ofDataset, methods{get: {read, s.withStreamLease(s.handleKeyHistory)}}, []string{"start_after", "limit"}},
+		{"/v1/revert", ofDataset, methods{post: {write, s.handleRevert}}, append([]string{"author", "since", "prefix", "dry_run"}, ticketParameters...)},
+		{"/v1/status", ofDataset | onStatusPage, methods{get: {monitor, s.handleStatus}}, nil},
+		{"/v1/until-current", ofDataset, methods{get: {monitor, s.handleWaitUntilCurrent}}, nil},
+		{"/v1/status/conflicts", ofDataset | onStatusPage, methods{get: {read, s.handleConflictSummary}}, []string{"search", "start_after"}},
+		{"/v1/status/record", ofDataset, methods{get: {read, withLease(s.lookupSlots, 1, s.handleRecordSummary)}}, []string{"key", "start_after"}},
+		{"/v1/status/unsent", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleUnsentSummary)}}, nil},
+		{"/v1/status/fleet", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleetSummary)}}, []string{"name", "condition", "limit", "window"}},
+		{"/v1/fleet", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleet)}}, []string{"stale"}},
+		{"/v1/verify", ofDataset, methods{post: {admin, s.withMaintenanceSlot(s.handleVerify)}}, nil},
+		{"/v1/backup", ofNode, methods{get: {admin, download(contentTypeTar, s.node.Backup)}}, nil},
+		{"/v1/history", ofDataset, methods{get: {read, download(contentTypeCAR, s.node.ExportHistory)}, post: {admin, s.handleImportHistory}}, nil},
+		{"/v1/revocations", ofNode, methods{get: {admin, s.handleListRevocations}, post: {admin, s.withControlBody(s.handleAddRevocation)}}, nil},
+		{"/v1/sync-mode", ofNode, methods{get: {monitor, s.handleGetSyncMode}, put: {admin, s.withControlBody(s.handleSetSyncMode)}}, nil},
+		{"/v1/network-changed", ofNode, methods{post: {admin, s.handleNetworkChanged}}, nil},
+		{"/v1/tokens", ofNode, methods{get: {admin, s.handleListTokens}, post: {admin, s.withControlBody(s.handleCreateToken)}}, nil},
+		{"/v1/tokens/{name}", ofNode, methods{remove: {admin, s.handleRevokeToken}}, nil},
+		{"/healthz", 0, methods{get: {accessPublic, handleLiveness}}, nil},
+		{"/readyz", 0, methods{get: {accessPublic, s.handleReadiness}}, nil},
+		{"/metrics", ofDataset, methods{get: {monitor, s.metrics.handleScrape}}, nil},
+		{"/", onStatusPage, methods{get: {monitor, handleStatusPage}}, nil},
+		{"/debug/pprof/{profile}", ofNode, methods{get: {admin, withLease(s.profileSlots, 1, handleProfile)}}, nil},
 	}
 	if faultInjection {
-		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.withControlBody(s.handleFaults)}, nil})
+		routes = append(routes, route{"/debug/faults", ofNode, methods{put: {admin, s.withControlBody(s.handleFaults)}}, nil})
 	}
 	return routes
 }
 
-// unknownRoute requires the token, so that only authorized clients learn which paths exist.
-var unknownRoute = route{pattern: "unknown", access: accessFull}
+// unknownRoute requires a token, so that only authorized clients learn which paths exist.
+var unknownRoute = route{pattern: "unknown"}
 
 func (s *Server) matchRoute(path string) (matched *route, parameter string) {
 	for i := range s.routes {
@@ -124,11 +135,18 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.logger.Warn("disconnected a stalled API client, since other requests were waiting for its memory", "route", matched.pattern, "total", s.evictionCount.Load())
 	}
 	failure := s.describeError(err)
+	if x.isRevoked() && failure.Code == "closed" {
+		// The other fields say what the request has saved.
+		failure.StatusCode, failure.Code, failure.Message = errRevoked.StatusCode, errRevoked.Code, errRevoked.Message
+	}
+	if failure.StatusCode == http.StatusUnauthorized {
+		x.Header().Set("WWW-Authenticate", `Bearer realm="dagkv"`)
+	}
 	if failure.Code == protocol.CodeInternal || failure.Code == "damaged" {
 		s.logger.Error("API request failed", "route", matched.pattern, "error", err)
 	}
 	if isPageRequest(request, matched) {
-		x.writePage(failure.StatusCode, buildPages().badLink)
+		x.writeErrorPage(failure.StatusCode, matched)
 		return
 	}
 	x.finishWithError(failure)
@@ -148,10 +166,11 @@ func (s *Server) describeError(err error) *protocol.Error {
 func (s *Server) dispatch(x *exchange, matched *route) error {
 	var queryError error
 	x.query, queryError = parseQuery(x.request.URL.RawQuery)
-	if s.authenticate(x) < matched.access {
-		x.Header().Set("WWW-Authenticate", `Bearer realm="dagkv"`)
-		return protocol.Errorf(protocol.ErrUnauthorized,
-			`missing or incorrect token: send "Authorization: Bearer TOKEN", or open the status page URL that "dagkv status" prints`)
+	isPublic := matched.handlers[http.MethodGet].access == accessPublic
+	if !isPublic {
+		if err := s.authenticate(x, matched); err != nil {
+			return err
+		}
 	}
 	if expected := x.request.Header.Get(protocol.DirectoryHeader); expected != "" && expected != s.directoryID {
 		return protocol.Errorf(dagkv.ErrInvalid, "no node is running in that data directory: its %s leads to %q, which runs in another one",
@@ -170,6 +189,13 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 		x.Header().Set("Allow", allowed)
 		return protocol.Errorf(protocol.ErrMethodNotAllowed, "%s allows %s, not %.20s", matched.pattern, allowed, method)
 	}
+	if handler.access != accessPublic {
+		if err := x.authorize(matched, handler.access); err != nil {
+			return err
+		}
+	}
+	x.stopInterrupting = sync.OnceFunc(x.interruptOnRevocation())
+	defer x.stopInterrupting()
 	if queryError != nil {
 		return protocol.Errorf(dagkv.ErrInvalid, "malformed query string: %s", queryError)
 	}
@@ -186,7 +212,7 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 			return err
 		}
 	}
-	return handler(x)
+	return handler.handle(x)
 }
 
 // checkParameters refuses what ignoring would turn into another request: a misspelled filter or condition, or the rest of a key after an unescaped "?".
@@ -200,26 +226,4 @@ func (r *route) checkParameters(query url.Values) error {
 		}
 	}
 	return nil
-}
-
-// authenticate uses no cookie and no other credential that a browser attaches
-// by itself, so another site cannot make an authorized request.
-func (s *Server) authenticate(x *exchange) accessLevel {
-	scheme, token, _ := strings.Cut(x.request.Header.Get("Authorization"), " ")
-	if strings.EqualFold(scheme, "Bearer") {
-		if matchesDigest(strings.TrimSpace(token), s.tokenDigest) {
-			return accessFull
-		}
-	} else {
-		token = x.query.Get(protocol.ViewTokenParameter)
-	}
-	if matchesDigest(token, s.viewTokenDigest) {
-		return accessView
-	}
-	return accessPublic
-}
-
-func matchesDigest(token string, expected [sha256.Size]byte) bool {
-	digest := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(digest[:], expected[:]) == 1
 }

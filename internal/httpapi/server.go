@@ -4,7 +4,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"net"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/apitoken"
 	"github.com/norvane/dagkv/internal/httpapi/fleetview"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
@@ -35,7 +35,7 @@ const (
 
 // Options configures a Server.
 type Options struct {
-	// Token authorizes requests. It must not be empty.
+	// Token has admin access, and cannot be revoked. It must not be empty.
 	Token string
 	// DirectoryID is what protocol.DirectoryHeader must be, in a request that has it.
 	DirectoryID string
@@ -53,8 +53,8 @@ type Server struct {
 	limits      limits
 	directoryID string
 
-	// Tokens are compared by digest, so that the time reveals neither content nor length.
-	tokenDigest, viewTokenDigest [sha256.Size]byte
+	// These are the digests of Options.Token and of its view token.
+	tokenDigest, viewTokenDigest apitoken.Digest
 
 	*budgets
 	metrics       *metrics
@@ -79,8 +79,8 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 		directoryID:     options.DirectoryID,
 		logger:          options.Logger,
 		limits:          tabletLimits,
-		tokenDigest:     sha256.Sum256([]byte(options.Token)),
-		viewTokenDigest: sha256.Sum256([]byte(protocol.DeriveViewToken(options.Token))),
+		tokenDigest:     apitoken.ComputeDigest(options.Token),
+		viewTokenDigest: apitoken.ComputeDigest(apitoken.DeriveViewSecret(options.Token)),
 	}
 	if server.logger == nil {
 		server.logger = slog.New(slog.DiscardHandler)

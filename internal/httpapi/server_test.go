@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/apitoken"
 	"github.com/norvane/dagkv/internal/httpapi/httpapitest"
-	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -33,7 +33,7 @@ func TestOpenAPIListsEveryEndpoint(t *testing.T) {
 
 func TestEveryEndpointRequiresTheToken(t *testing.T) {
 	api := startAPI(t, httpapitest.Config{FaultInjection: true})
-	viewToken := protocol.DeriveViewToken(httpapitest.Token)
+	viewToken := apitoken.DeriveViewSecret(httpapitest.Token)
 	for _, endpoint := range append(api.Handler.ListEndpoints(), "GET /unknown") {
 		if endpoint == "GET /healthz" || endpoint == "GET /readyz" {
 			api.expectStatus(200, endpoint, "", "Authorization", "")

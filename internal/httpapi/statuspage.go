@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
@@ -10,11 +8,10 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/fleetview"
-	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/httpapi/recordview"
 )
 
 //go:embed statuspage
@@ -42,7 +39,7 @@ type pages struct {
 // buildPages inlines the style and the script, because a browser would
 // request separate files without the token. The pages themselves contain no data.
 var buildPages = sync.OnceValue(func() pages {
-	style, script := readPageFiles("style.css"), readPageFiles("common.js", "node.js", "fleet.js", "main.js")
+	style, script := readPageFiles("style.css"), readPageFiles("common.js", "node.js", "fleet.js", "records.js", "main.js")
 	var options strings.Builder
 	for _, condition := range fleetview.Conditions {
 		fmt.Fprintf(&options, `<option value="%s">%s</option>`, condition, fleetview.GetLabel(condition))
@@ -63,6 +60,15 @@ func formatHashSource(content string) string {
 func handleStatusPage(x *exchange) error {
 	x.writePage(http.StatusOK, buildPages().status)
 	return nil
+}
+
+// writeErrorPage gives the status page itself to a browser without a token, since that page asks for one.
+func (x *exchange) writeErrorPage(statusCode int, matched *route) {
+	if matched != &unknownRoute && statusCode == http.StatusUnauthorized {
+		x.writePage(statusCode, buildPages().status)
+	} else {
+		x.writePage(statusCode, buildPages().badLink)
+	}
 }
 
 func (x *exchange) writePage(statusCode int, page []byte) {
@@ -91,72 +97,10 @@ func (s *Server) handleUnsentSummary(x *exchange) error {
 	return x.writeJSON(unsentSummary{operationCount, isExact})
 }
 
-const (
-	maxSummaryConflicts = 50
-	maxSummaryAuthors   = 20
-	// conflictScanIdleFactor limits the scans for open status pages to 2% of a core.
-	conflictScanIdleFactor = 50
-)
-
-// conflictSummary lists keys and authors without values, so that the view token may read it.
-type conflictSummary struct {
-	Conflicts []conflictEntry `json:"conflicts"`
-	Truncated bool            `json:"truncated"`
-	Time      time.Time       `json:"time"`
-}
-
-type conflictEntry struct {
-	Key string `json:"key"`
-	// Authors has those of the first maxSummaryAuthors versions.
-	Authors      []string  `json:"authors"`
-	VersionCount int       `json:"version_count"`
-	Time         time.Time `json:"time"`
-}
-
-type conflictCache struct {
-	mutex  sync.Mutex
-	body   []byte
-	expiry time.Time
-}
-
-func (s *Server) handleConflictSummary(x *exchange) error {
-	body, err := s.getConflictSummary(x.request.Context())
-	if err == nil {
-		x.writeBody(http.StatusOK, contentTypeJSON, body)
+func (s *Server) handleRecordSummary(x *exchange) error {
+	summary, err := recordview.Describe(x.request.Context(), s.node, x.query.Get("key"), dagkv.Version(x.query.Get("start_after")))
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// getConflictSummary returns JSON that all requests share until it expires.
-func (s *Server) getConflictSummary(ctx context.Context) ([]byte, error) {
-	cache := &s.conflictCache
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Now().Before(cache.expiry) {
-		return cache.body, nil
-	}
-	summary := conflictSummary{Time: time.Now()}
-	for record, err := range s.node.Conflicts(ctx, dagkv.ScanOptions{Limit: maxSummaryConflicts + 1}) {
-		if err != nil {
-			return nil, err
-		}
-		if summary.Truncated = len(summary.Conflicts) == maxSummaryConflicts; summary.Truncated {
-			break
-		}
-		entry := conflictEntry{Key: record.Key}
-		for version, err := range s.node.StreamVersions(ctx, record.Key, dagkv.VersionOptions{Limit: maxSummaryAuthors}) {
-			if err != nil {
-				return nil, err
-			}
-			entry.Time, entry.Authors = cmp.Or(entry.Time, version.Time), append(entry.Authors, version.Author)
-		}
-		// One version of a document can have conflicts.
-		entry.VersionCount = max(record.ConflictCount+1, len(entry.Authors))
-		summary.Conflicts = append(summary.Conflicts, entry)
-	}
-	body, err := protocol.Marshal(summary)
-	if err == nil {
-		cache.body, cache.expiry = body, time.Now().Add(conflictScanIdleFactor*time.Since(summary.Time))
-	}
-	return body, err
+	return x.writeJSON(summary)
 }

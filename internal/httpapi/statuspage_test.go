@@ -92,7 +92,7 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	requireNoError(t, err)
 	_, err = relay.Node.Put(t.Context(), "descendant", nil)
 	requireNoError(t, err)
-	waitForText(browser, t, "#totals", fmt.Sprintf("Merged blocks\n%d", relay.Node.Status().MergedBlocks))
+	waitForText(browser, t, "#totals", fmt.Sprintf("Writes applied\n%d", relay.Node.Status().MergedBlocks))
 	requireNoError(t, relay.Client.SetFaults(t.Context(), dagkv.Faults{Withhold: []dagkv.BlockID{withheld.Block}}))
 	tablet = tablet.Restart(t, relay.Node.Address())
 
@@ -145,7 +145,7 @@ func TestStatusPageShowsALargeFleet(t *testing.T) {
 
 func TestStatusPageKeepsTheUnsentWritesOfADisconnectedPeer(t *testing.T) {
 	status := dagkv.Status{Name: "depot", Role: "tablet", Health: dagkv.Health{Code: dagkv.HealthOffline}, Missing: []dagkv.MissingBlock{}}
-	status.Peers = []dagkv.PeerStatus{{Name: "van", UnreplicatedBlocks: 4321, LastContact: time.Now()}}
+	status.Peers = []dagkv.PeerStatus{{Name: "van", UnreplicatedBlocks: 4321, LastContact: time.Now(), LastError: "TLS handshake: read tcp 10.0.0.1:5->10.0.0.2:7420: i/o timeout"}}
 	relay := startLargeFleetAPI(t, func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path != "/v1/status" {
@@ -158,6 +158,7 @@ func TestStatusPageKeepsTheUnsentWritesOfADisconnectedPeer(t *testing.T) {
 	browser := startBrowser(t)
 	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(relay.Client.StatusPageURL())))
 	waitForText(browser, t, "#peers table", "4,321")
+	waitForText(browser, t, "#peers table", "no secure connection: no answer in time")
 }
 
 func TestTabletPageLeadsWithUnsentChanges(t *testing.T) {
@@ -187,7 +188,7 @@ func TestStatusPageExplainsFailures(t *testing.T) {
 	})
 	browser := startBrowser(t)
 	link := relay.Client.StatusPageURL()
-	for _, badLink := range []string{link[:len(link)-1], "http://" + relay.Address, strings.Replace(link, "/?", "/status?", 1)} {
+	for _, badLink := range []string{link[:len(link)-1], strings.Replace(link, "/?", "/status?", 1)} {
 		requireNoError(t, chromedp.Do(browser, chromedp.Navigate(badLink)))
 		waitForText(browser, t, "main", "This link does not open the status page")
 	}
@@ -203,5 +204,5 @@ func TestStatusPageExplainsFailures(t *testing.T) {
 	}()
 	waitUntilScriptIsTrue(browser, t, `document.querySelector("#stale").hidden`)
 	hasNewToken.Store(true)
-	waitForText(browser, t, "#stale", "This link is no longer valid")
+	waitForText(browser, t, "#sign-in", "This link is no longer valid")
 }

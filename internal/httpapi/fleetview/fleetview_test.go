@@ -95,7 +95,7 @@ func TestDeriveVerdict(t *testing.T) {
 		{"revoked devices", 4060, 9, newConnectedTablet("", "revoked", 0), dagkv.SeverityOK, "All 4,060 devices are up to date. "},
 		{"a few offline", 4000, 60, offline, dagkv.SeverityOK, "4,000 of 4,060 devices are up to date. 60 are offline."},
 		{"a third offline", 10, 5, offline, dagkv.SeverityWarning, "10 of 15 devices are up to date. 5 are offline."},
-		{"most offline", 1, 19, offline, dagkv.SeverityError, "1 of 20 devices is up to date. 19 are offline."},
+		{"most offline", 1, 19, offline, dagkv.SeverityError, "19 of 20 devices are offline. 1 of 20 devices is up to date. 19 are offline."},
 		{
 			"a drop of a second", 1, 19, newSilentDevice("", "tablet", time.Second, 2), dagkv.SeverityInfo,
 			"1 of 20 devices is up to date. 19 are updating or reconnecting.",
@@ -105,7 +105,10 @@ func TestDeriveVerdict(t *testing.T) {
 			"99 of 100 devices are up to date. 1 only sends its changes.",
 		},
 		{"an only copy", 99, 1, newSilentDevice("", "tablet", time.Minute, 2), dagkv.SeverityWarning, "99 of 100 devices are up to date. 1 needs attention."},
-		{"a relay offline", 99, 1, newSilentDevice("", "relay", time.Minute, 0), dagkv.SeverityError, "99 of 100 devices are up to date. 1 needs attention."},
+		{"a relay offline", 99, 1, newSilentDevice("north", "relay", time.Minute, 0), dagkv.SeverityError,
+			"Relay offline: north. 99 of 100 devices are up to date. 1 needs attention."},
+		{"full disks", 97, 3, newConnectedTablet("van", dagkv.HealthStorageError, 0), dagkv.SeverityError,
+			"Disk full or failing: van and 2 more. 97 of 100 devices are up to date. 3 need attention."},
 	} {
 		devices := slices.Repeat([]dagkv.FleetDevice{newConnectedTablet("", dagkv.HealthCurrent, 0)}, test.currentCount)
 		devices = append(devices, slices.Repeat([]dagkv.FleetDevice{test.other}, test.otherCount)...)

@@ -25,7 +25,7 @@ type Counts struct {
 
 func (c Counts) getTotal() int { return c.Current + c.Updating + c.Offline + c.Attention }
 
-// Verdict says in two sentences whether the fleet is current.
+// Verdict says in two sentences whether the fleet is current. The headline of an error names the problem.
 type Verdict struct {
 	Severity dagkv.Severity `json:"severity"`
 	Headline string         `json:"headline"`
@@ -65,13 +65,33 @@ func DeriveVerdict(devices []Device) Verdict {
 	verdict := Verdict{Severity: dagkv.SeverityOK, Headline: formatHeadline(counts), Detail: formatDetail(counts, uploadOnlyCount), Counts: counts}
 	switch total := counts.getTotal(); {
 	case hasError || 2*disconnectedCount > total:
-		verdict.Severity = dagkv.SeverityError
+		verdict.Severity, verdict.Detail = dagkv.SeverityError, verdict.Headline+". "+verdict.Detail
+		verdict.Headline = describeProblem(devices, disconnectedCount, total)
 	case counts.Attention > 0 || 4*disconnectedCount > total:
 		verdict.Severity = dagkv.SeverityWarning
 	case 100*counts.Current < healthyPercent*total:
 		verdict.Severity = dagkv.SeverityInfo
 	}
 	return verdict
+}
+
+// describeProblem names the most urgent error of devices, or else how many are disconnected.
+func describeProblem(devices []Device, disconnectedCount, total int) string {
+	first := &devices[0]
+	if first.Severity != dagkv.SeverityError {
+		return fmt.Sprintf("%s of %s %s offline", humanize.Comma(int64(disconnectedCount)),
+			formatCount(total, "device", "devices"), english.PluralWord(disconnectedCount, "is", "are"))
+	}
+	otherCount := 0
+	for i := 1; i < len(devices); i++ {
+		if devices[i].Label == first.Label {
+			otherCount++
+		}
+	}
+	if otherCount == 0 {
+		return first.Label + ": " + first.Name
+	}
+	return fmt.Sprintf("%s: %s and %s more", first.Label, first.Name, humanize.Comma(int64(otherCount)))
 }
 
 func formatHeadline(counts Counts) string {

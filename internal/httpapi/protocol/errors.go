@@ -38,6 +38,7 @@ var errorClasses = []struct {
 	{dagkv.ErrStorage, "storage", http.StatusInsufficientStorage},
 	{context.DeadlineExceeded, "timeout", http.StatusGatewayTimeout},
 	{ErrUnauthorized, "unauthorized", http.StatusUnauthorized},
+	{dagkv.ErrForbidden, "forbidden", http.StatusForbidden},
 	{ErrUnknownPath, "unknown_path", http.StatusNotFound},
 	{ErrMethodNotAllowed, "method_not_allowed", http.StatusMethodNotAllowed},
 }

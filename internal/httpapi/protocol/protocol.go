@@ -3,10 +3,6 @@
 package protocol
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
-
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -32,14 +28,6 @@ const (
 	// ViewTokenParameter carries the view token in the URL of the status page.
 	ViewTokenParameter = "view"
 )
-
-// DeriveViewToken returns a token that opens the status page and nothing else.
-// It is safe in a URL, and token cannot be computed from it.
-func DeriveViewToken(token string) string {
-	mac := hmac.New(sha256.New, []byte(token))
-	mac.Write([]byte("dagkv status page"))
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:16])
-}
 
 // Marshal encodes body and appends a newline. It replaces invalid UTF-8, which
 // error messages may quote; keys and values never pass through that replacement.
@@ -89,6 +77,23 @@ type AddRevocationResponse struct {
 // RevocationsResponse is the body of GET /v1/revocations.
 type RevocationsResponse struct {
 	Revocations []dagkv.Revocation `json:"revocations"`
+}
+
+// CreateTokenRequest is the body of POST /v1/tokens.
+type CreateTokenRequest struct {
+	Name     string            `json:"name"`
+	Access   dagkv.TokenAccess `json:"access"`
+	Datasets []string          `json:"datasets,omitzero"`
+}
+
+// CreateTokenResponse is the response to POST /v1/tokens.
+type CreateTokenResponse struct {
+	Token string `json:"token"`
+}
+
+// TokensResponse is the body of GET /v1/tokens.
+type TokensResponse struct {
+	Tokens []dagkv.Token `json:"tokens"`
 }
 
 // SyncModeBody is the request and the response of /v1/sync-mode.

@@ -33,6 +33,9 @@ func StreamVersion(buffer []byte, version dagkv.KeyVersion, flush FlushFunc) []b
 		buffer = appendValue(buffer, version.Value, flush)
 	}
 	buffer = strconv.AppendBool(append(buffer, `,"deleted":`...), version.Deleted)
+	if version.Supersedes != "" {
+		buffer = appendStrings(append(buffer, `,"supersedes":`...), version.Supersedes.Split())
+	}
 	if version.Truncated {
 		buffer = append(buffer, `,"truncated":true`...)
 	}
@@ -45,17 +48,19 @@ func appendOrigin(buffer []byte, author string, at time.Time) []byte {
 }
 
 type jsonVersion struct {
-	Version   dagkv.Version `json:"version"`
-	Value     jsonValue     `json:",embed"`
-	Deleted   bool          `json:"deleted"`
-	Truncated bool          `json:"truncated"`
-	Author    string        `json:"author"`
-	Time      time.Time     `json:"time"`
+	Version    dagkv.Version   `json:"version"`
+	Value      jsonValue       `json:",embed"`
+	Deleted    bool            `json:"deleted"`
+	Supersedes []dagkv.Version `json:"supersedes"`
+	Truncated  bool            `json:"truncated"`
+	Author     string          `json:"author"`
+	Time       time.Time       `json:"time"`
 }
 
 func (v jsonVersion) convert() dagkv.KeyVersion {
 	return dagkv.KeyVersion{
 		Version: v.Version, Value: v.Value.getBytes(), Deleted: v.Deleted, Author: v.Author, Time: v.Time, Truncated: v.Truncated,
+		Supersedes: dagkv.JoinVersions(v.Supersedes),
 	}
 }
 

@@ -1,10 +1,11 @@
 // @ts-check
-// Elements, formats and tables. The server concatenates common.js, node.js, fleet.js and main.js into one script.
+// Elements, formats and tables. The server concatenates common.js, node.js, fleet.js, records.js and main.js into one script.
 // All text from the node reaches the page through textContent. The Content-Security-Policy forbids innerHTML.
 
 /**
  * @template Row
- * @typedef {{title: string, className?: string, format: (row: Row) => string, getSeverity?: (row: Row) => string}} Column
+ * @typedef {{title: string, className?: string, format: (row: Row) => string, getSeverity?: (row: Row) => string,
+ *   activate?: (text: string) => void}} Column A column with activate shows its text as a button.
  */
 
 /** The node's clock minus the browser's, so that ages are right when the clocks differ. */
@@ -76,7 +77,7 @@ function renderTable(section, columns, rows) {
     const rowElement = rowElements[rowIndex] ?? body.appendChild(createTableRow(columns));
     columns.forEach((column, columnIndex) => {
       const cell = /** @type {HTMLElement} */ (rowElement.children[columnIndex]), severity = column.getSeverity?.(row);
-      setText(cell, column.format(row));
+      setText(cell.firstElementChild ?? cell, column.format(row));
       if (cell.dataset.severity !== severity) cell.dataset.severity = severity;
     });
   });
@@ -87,6 +88,11 @@ function createTableRow(columns) {
   return createElement("tr", "", ...columns.map((column) => {
     const cell = createElement("td", column.className ?? "");
     cell.dataset.title = column.title; // A narrow screen shows it in place of the heading row.
+    const { activate } = column;
+    if (activate) {
+      const button = cell.appendChild(createElement("button", "link"));
+      button.addEventListener("click", () => activate(button.textContent ?? ""));
+    }
     return cell;
   }));
 }

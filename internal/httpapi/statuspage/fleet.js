@@ -77,7 +77,7 @@ function renderDevices({ devices, match_count: matchCount }) {
 
 /** @param {FleetSummary} summary */
 function renderFleet(summary) {
-  findElement("#fleet").hidden = false;
+  findElement("#fleet").hidden = findElement("#verdict").hidden = false;
   findElement("#verdict").dataset.severity = summary.verdict.severity;
   setText("#verdict strong", summary.verdict.headline);
   setText("#verdict span", summary.verdict.detail);

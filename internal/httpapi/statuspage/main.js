@@ -1,5 +1,5 @@
 // @ts-check
-// Polling, and the banner that says when the figures are out of date.
+// The token, polling, and the banner that says when the figures are out of date.
 
 const FLEET_INTERVAL_MS = 2000;
 const CONFLICT_INTERVAL_MS = 3000;
@@ -7,23 +7,30 @@ const UNSENT_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 15000;
 /** A request that has been pending for this long shows the banner, although it may still succeed. */
 const UNRESPONSIVE_MS = 3000;
+const TOKEN_STORAGE_KEY = "dagkv-token";
 const viewToken = new URLSearchParams(location.search).get("view");
+const tokenInput = /** @type {HTMLInputElement} */ (findElement("#token"));
+/** The token that the user has entered. It lasts as long as the tab, and is never part of a URL. */
+let enteredToken = sessionStorage.getItem(TOKEN_STORAGE_KEY);
 
 /** A response with an error status. */
 class StatusError extends Error {
-  /** @param {number} status */
-  constructor(status) {
-    super(`HTTP status ${status}`);
+  /** @param {number} status @param {string | undefined} message */
+  constructor(status, message) {
+    super(message ?? `HTTP status ${status}`);
     this.status = status;
   }
 }
 
-/** @param {string} path @returns {Promise<any>} */
-async function fetchJSON(path) {
-  // Without a view token, a proxy that added the Authorization header for the page adds it here too.
-  const headers = new Headers(viewToken ? { Authorization: `Bearer ${viewToken}` } : {});
+/** @param {unknown} failure @returns {boolean} Whether another token may succeed. */
+const isRefusal = (failure) => failure instanceof StatusError && [401, 403].includes(failure.status);
+
+/** @param {string} path @param {string | null} token @returns {Promise<any>} */
+async function fetchJSON(path, token = enteredToken ?? viewToken) {
+  // Without a token, a proxy that added the Authorization header for the page adds it here too.
+  const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new StatusError(response.status);
+  if (!response.ok) throw new StatusError(response.status, await response.json().then((body) => body.error?.message, () => undefined));
   // The Date header has a resolution of one second.
   const offsetMs = Date.parse(response.headers.get("Date") ?? "") - Date.now();
   clockOffsetMs = Math.abs(offsetMs) > 3000 ? offsetMs : 0;
@@ -35,6 +42,7 @@ class Poller {
   /** @type {number | undefined} When the pending request started. */
   requestTime;
   successTime = Date.now();
+  hasSucceeded = false;
   /** @type {unknown} The error of the last request. */
   failure;
   requestCount = 0;
@@ -59,6 +67,7 @@ class Poller {
     this.failure = result.status === "rejected" ? result.reason : undefined;
     if (result.status === "fulfilled") {
       this.successTime = Date.now();
+      this.hasSucceeded = true;
       this.render(result.value);
     }
     renderStaleness();
@@ -71,27 +80,92 @@ class Poller {
 }
 
 const fleetPoller = new Poller(buildFleetPath, FLEET_INTERVAL_MS, renderFleet);
-const conflictPoller = new Poller(() => "v1/status/conflicts", CONFLICT_INTERVAL_MS, renderConflicts);
+const conflictPoller = new Poller(buildConflictPath, CONFLICT_INTERVAL_MS, renderConflicts);
 const unsentPoller = new Poller(() => "v1/status/unsent", UNSENT_INTERVAL_MS, (summary) => { unsentSummary = summary; });
 const statusPoller = new Poller(() => "v1/status", STATUS_INTERVAL_MS, (/** @type {Status} */ status) => {
   if (status.role === "relay" && fleetPoller.requestCount === 0) fleetPoller.poll();
   renderStatus(status);
 });
 
+/** Shows the token's form in section. @param {HTMLElement} section */
+function requestToken(section) {
+  const form = findElement("#token-form");
+  if (form.parentElement !== section) section.append(form);
+  form.hidden = false;
+}
+
+/** @param {string | null} token */
+function storeToken(token) {
+  enteredToken = token;
+  if (token === null) sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+  else sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  findElement("#sign-out").hidden = token === null;
+}
+
+async function submitToken() {
+  const token = tokenInput.value.trim();
+  const [result] = await Promise.allSettled([fetchJSON("v1/status", token)]);
+  if (result.status === "rejected") {
+    setText("#token-message", result.reason instanceof StatusError ? "This device does not accept that token." : "The token is malformed, or the device is not answering.");
+    return;
+  }
+  storeToken(token);
+  tokenInput.value = "";
+  setText("#token-message", "");
+  findElement("#token-form").hidden = true;
+  statusPoller.failure = undefined;
+  for (const poller of [statusPoller, conflictPoller, unsentPoller]) poller.poll();
+  if (lookupInput.value) lookUpRecord(lookupInput.value);
+}
+
 function renderStaleness() {
   // A node that is not ready has no conflict list, which says nothing about the other figures.
-  if (conflictPoller.failure !== undefined) setText("#conflicts .summary", "unavailable");
+  if (conflictPoller.failure !== undefined) setText("#conflicts .summary", isRefusal(conflictPoller.failure) ? "need a token with read access" : "unavailable");
   if (unsentPoller.failure !== undefined) unsentSummary = undefined;
-  const poller = [statusPoller, fleetPoller].find((candidate) => candidate.isStale());
+  const isSignedOut = isRefusal(statusPoller.failure);
+  document.body.classList.toggle("signed-out", isSignedOut);
+  findElement("#sign-in").hidden = !isSignedOut;
+  if (isSignedOut) {
+    setText("#sign-in strong", enteredToken ? "This token is no longer valid" : statusPoller.hasSucceeded ? "This link is no longer valid"
+      : viewToken ? "This link does not open the status page" : "The status page needs a token");
+    findElement("#record").hidden = true;
+    requestToken(findElement("#sign-in"));
+  }
+  const poller = isSignedOut ? undefined : [statusPoller, fleetPoller].find((candidate) => candidate.isStale() && !isRefusal(candidate.failure));
   document.body.classList.toggle("stale", poller !== undefined);
   findElement("#stale").hidden = poller === undefined;
   if (!poller) return;
-  const isRefused = poller.failure instanceof StatusError && poller.failure.status === 401;
-  setText("#stale strong", isRefused ? "This link is no longer valid" : `${findElement("#node-name").textContent} is not answering`);
+  setText("#stale strong", `${findElement("#node-name").textContent} is not answering`);
   setText("#stale-age", `The figures below are ${formatDuration((Date.now() - poller.successTime) / 1000)} old.`);
-  setText("#stale-action", isRefused ? "Run dagkv status on the device for its new link." : "Check that it is running, and that this computer can reach it.");
 }
 
+/** @param {string} selector @param {() => void} submit */
+function addSubmitListener(selector, submit) {
+  findElement(selector).addEventListener("submit", (event) => {
+    event.preventDefault();
+    submit();
+  });
+}
+
+/** @param {string[]} pageEnds */
+function showConflictPage(pageEnds) {
+  conflictPageEnds = pageEnds;
+  nextConflictPage = undefined;
+  findElement("#conflicts .scroll").scrollTop = 0;
+  conflictPoller.poll();
+}
+
+addSubmitListener("#token-form", submitToken);
+addSubmitListener("#lookup-form", () => lookUpRecord(lookupInput.value));
+findElement("#sign-out").hidden = enteredToken === null;
+findElement("#sign-out").addEventListener("click", () => {
+  storeToken(null);
+  location.reload();
+});
+findElement("#earlier-edits").addEventListener("click", () => shownRecord && lookUpRecord(shownRecord.key, shownRecord.next_page));
+conflictSearch.addEventListener("input", () => showConflictPage([]));
+findElement("#previous-conflicts").addEventListener("click", () => showConflictPage(conflictPageEnds.slice(0, -1)));
+findElement("#next-conflicts").addEventListener("click", () => nextConflictPage !== undefined && showConflictPage([...conflictPageEnds, nextConflictPage]));
 deviceFilter.addEventListener("input", () => fleetPoller.poll());
 conditionFilter.addEventListener("change", () => fleetPoller.poll());
 chartWindow.addEventListener("change", () => fleetPoller.poll());

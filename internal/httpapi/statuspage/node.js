@@ -4,14 +4,13 @@
 /**
  * @typedef {{name: string, role: string, address: string, direction: string, connected: boolean, relation?: string,
  *   round_trip_ms: number, lag_blocks: number, unreplicated_blocks: number, bytes_received: number, bytes_sent: number,
- *   last_contact?: string, last_error: string}} Peer
+ *   last_contact?: string, last_error: string, refusal?: string}} Peer
  * @typedef {{block: string, since: string, attempts: number, last_error: string, announced_by: string}} MissingBlock
  * @typedef {{code: string, severity: string, message: string, action?: string}} Health
  * @typedef {{name: string, role: string, state: string, health: Health, dataset: string, head_count: number,
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
  *   unreplicated_blocks: number, unconfirmed_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
  *   progress: number, seconds_left: number, peers: Peer[], missing: MissingBlock[]}} Status
- * @typedef {{key: string, authors: string[], version_count: number, time: string}} Conflict
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
  * @typedef {{name: string, getValue: (index: number) => number}} Series
  */
@@ -24,6 +23,17 @@ const HEALTH_LABELS = {
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
   damaged_blocks: "Damaged data", lost_writes: "Changes were lost", missing_blocks: "Stuck on a missing change",
 };
+
+/** @type {[RegExp, string][]} Phrases of connection errors, and an operator's words for them. The original is in dagkv status. */
+const ERROR_PHRASES = [
+  [/\bTLS handshake: /g, "no secure connection: "], [/\b(remote error: )?tls: /g, ""],
+  [/\b(dial|read|write) tcp[46]?( \S+)?: ((connect|read|write): )?/g, ""],
+  [/\b(i\/o timeout|context deadline exceeded)\b/g, "no answer in time"], [/\bconnection refused\b/g, "nothing is listening at that address"],
+  [/(?<=^|: )((unexpected )?EOF|connection reset by peer|broken pipe)\b/g, "the other device closed the connection"],
+];
+
+/** @param {string} text @returns {string} */
+const simplifyError = (text) => ERROR_PHRASES.reduce((simplified, [phrase, words]) => simplified.replace(phrase, words), text);
 
 /** @type {Sample[]} */
 let samples = [];
@@ -64,18 +74,18 @@ function renderPlots() {
   /** @param {string} name @param {string} counter @returns {Series} */
   const createRateSeries = (name, counter) => ({ name, getValue: (index) => computeRate(counter, index) });
   findElement("#plots").replaceChildren(
-    createPlot("Merge rate", formatCount, [createRateSeries("blocks/s", "blocks_merged")]),
-    createPlot("Peer traffic", (value) => `${formatBytes(value)}/s`, [createRateSeries("in", "bytes_received"), createRateSeries("out", "bytes_sent")]),
+    createPlot("Writes applied", formatCount, [createRateSeries("per second", "blocks_merged")]),
+    createPlot("Network traffic", (value) => `${formatBytes(value)}/s`, [createRateSeries("in", "bytes_received"), createRateSeries("out", "bytes_sent")]),
     createPlot("Backlog", formatCount, [
       { name: "behind", getValue: (index) => samples[index].lag },
-      { name: "unreplicated", getValue: (index) => samples[index].unreplicated }]));
+      { name: "unsent", getValue: (index) => samples[index].unreplicated }]));
 }
 
 /** @param {Health} health */
 function renderHealth(health) {
   findElement("#health").dataset.severity = health.severity;
   setText("#health-code", HEALTH_LABELS[health.code] ?? health.code[0].toUpperCase() + health.code.slice(1).replaceAll("_", " "));
-  setText("#health-message", health.message);
+  setText("#health-message", simplifyError(health.message));
   setText("#health-action", health.action ?? "");
 }
 
@@ -105,7 +115,7 @@ function renderUnsentChanges(status) {
 function renderCatchUp(status) {
   const parts = [];
   if (status.snapshot_bytes > 0) {
-    parts.push(`${formatBytes(status.snapshot_bytes)} of a snapshot received${status.snapshot_installing ? ", installing" : ""}`);
+    parts.push(`${formatBytes(status.snapshot_bytes)} of a copy of the data received${status.snapshot_installing ? ", installing" : ""}`);
   } else if (status.lag_blocks > 0) {
     parts.push(`${formatWriteCount(status.lag_blocks)} to receive`);
   }
@@ -134,7 +144,7 @@ function renderPeers(status) {
     { title: "Received", className: "number", format: formatIfKnown((peer) => formatBytes(peer.bytes_received)) },
     { title: "Sent", className: "number", format: formatIfKnown((peer) => formatBytes(peer.bytes_sent)) },
     { title: "Last heard", className: "number", format: (peer) => (peer.last_contact ? `${formatAge(peer.last_contact)} ago` : "–") },
-    { title: "Last error", className: "wrap muted", format: (peer) => peer.last_error },
+    { title: "Last error", className: "wrap muted", format: (peer) => simplifyError(peer.last_error) },
   ], peers);
 }
 
@@ -143,11 +153,11 @@ function renderMissingBlocks(status) {
   findElement("#missing").hidden = status.missing.length === 0;
   setText("#missing .summary", `${status.missing.length} of ${formatCount(status.missing_blocks)}, oldest first`);
   renderTable("#missing", [
-    { title: "Block", className: "identifier", format: (missing) => missing.block },
+    { title: "Write", className: "identifier", format: (missing) => missing.block },
     { title: "Age", className: "number", format: (missing) => formatAge(missing.since) },
     { title: "Attempts", className: "number", format: (missing) => formatCount(missing.attempts) },
     { title: "Announced by", format: (missing) => missing.announced_by },
-    { title: "Last error", className: "wrap muted", format: (missing) => missing.last_error },
+    { title: "Last error", className: "wrap muted", format: (missing) => simplifyError(missing.last_error) },
   ], status.missing);
 }
 
@@ -166,8 +176,9 @@ function renderStatus(status) {
   setText("#dataset", abbreviateIdentifier(status.dataset));
   setText("#heads-digest", abbreviateIdentifier(status.heads_digest));
   findElement("#totals").replaceChildren(...Object.entries({
-    "Merged blocks": status.merged_blocks, "Pruned blocks": status.pruned_blocks, "Heads": status.head_count, "Staged blocks": status.staged_blocks,
-    "Missing blocks": status.missing_blocks, "Unreplicated writes": status.unreplicated_blocks, "Duplicates received": status.counters.blocks_duplicate,
+    "Writes applied": status.merged_blocks, "Old writes not stored": status.pruned_blocks, "Concurrent branches": status.head_count,
+    "Waiting for earlier writes": status.staged_blocks, "Missing writes": status.missing_blocks, "Unsent writes": status.unreplicated_blocks,
+    "Received twice": status.counters.blocks_duplicate,
   }).map(([label, count]) => createElement("div", "card", createElement("div", "label", label), createElement("div", "total", formatCount(count)))));
   renderUnsentChanges(status);
   renderHealth(status.health);
@@ -175,23 +186,4 @@ function renderStatus(status) {
   renderPlots();
   renderPeers(status);
   renderMissingBlocks(status);
-}
-
-/** @param {Conflict} conflict @returns {string} */
-function formatOtherAuthors({ authors, version_count: versionCount }) {
-  return authors.slice(1).join(", ") + (versionCount > authors.length ? ` and ${formatCount(versionCount - authors.length)} more` : "");
-}
-
-/** @param {{conflicts: Conflict[], truncated: boolean}} summary */
-function renderConflicts(summary) {
-  const count = summary.conflicts.length;
-  setText("#conflicts .summary", count === 0 ? "none"
-    : `${summary.truncated ? "more than " : ""}${count} ${count === 1 ? "record was" : "records were"} edited on several devices at once. `
-      + "Read all edits first (dagkv get --conflicts, or dagkv versions), and save their combination with --if-versions. A plain save can discard an edit.");
-  renderTable("#conflicts", [
-    { title: "Record", className: "identifier wrap", format: (conflict) => conflict.key },
-    { title: "Version shown", format: (conflict) => conflict.authors[0] },
-    { title: "Also edited on", className: "wrap", format: formatOtherAuthors },
-    { title: "Edited", className: "number", format: (conflict) => `${formatAge(conflict.time)} ago` },
-  ], summary.conflicts);
 }

@@ -1,0 +1,136 @@
+// @ts-check
+// The list of conflicts, and the lookup of one record.
+
+/**
+ * @typedef {{key: string, authors: string[], version_count: number, time: string}} ConflictEntry
+ * @typedef {{author?: string, time?: string}} Origin
+ * @typedef {Origin & {path: string, text: string}} Member
+ * @typedef {Member & {kind: string}} MemberConflict
+ * @typedef {Origin & {deleted: boolean, is_compared: boolean, changes: {path: string, old?: string, new?: string}[], change_count: number}} Edit
+ * @typedef {{key: string, state: string, members: Member[], conflicts: MemberConflict[], conflict_count: number, history: Edit[],
+ *   next_page?: string, is_history_truncated: boolean, similar_keys: string[]}} RecordSummary
+ */
+
+const conflictSearch = /** @type {HTMLInputElement} */ (findElement("#conflict-search"));
+const lookupInput = /** @type {HTMLInputElement} */ (findElement("#lookup-key"));
+/** @type {string[]} The last key of each page of conflicts before the one that is shown. */
+let conflictPageEnds = [];
+/** @type {string | undefined} The last key of the page that is shown, if another page follows. */
+let nextConflictPage;
+/** @type {RecordSummary | undefined} */
+let shownRecord;
+let lookupCount = 0;
+
+/** @returns {string} */
+const buildConflictPath = () => `v1/status/conflicts?${new URLSearchParams({ search: conflictSearch.value.trim(), start_after: conflictPageEnds.at(-1) ?? "" })}`;
+
+/** @param {ConflictEntry} conflict @returns {string} */
+function formatOtherAuthors({ authors, version_count: versionCount }) {
+  if (authors.length === 1) return "see the record"; // A later patch has stored the conflict.
+  return authors.slice(1).join(", ") + (versionCount > authors.length ? ` and ${formatCount(versionCount - authors.length)} more` : "");
+}
+
+/** @param {{conflicts: ConflictEntry[], truncated: boolean}} summary */
+function renderConflicts({ conflicts, truncated }) {
+  const count = conflicts.length, hasPages = truncated || conflictPageEnds.length > 0;
+  nextConflictPage = truncated ? conflicts.at(-1)?.key : undefined;
+  findElement("#conflict-pages").hidden = !hasPages;
+  findElement("#previous-conflicts").toggleAttribute("disabled", conflictPageEnds.length === 0);
+  findElement("#next-conflicts").toggleAttribute("disabled", !truncated);
+  setText("#conflict-page", `Page ${formatCount(conflictPageEnds.length + 1)}`);
+  const subject = hasPages ? "These records were" : `${count} ${count === 1 ? "record was" : "records were"}`;
+  setText("#conflicts .summary", count > 0 ? `${subject} edited on several devices at once. Select one to see all its edits.`
+    : conflictSearch.value.trim() ? "none matches" : hasPages ? "no more" : "none");
+  renderTable("#conflicts", [
+    { title: "Record", className: "identifier wrap", format: (conflict) => conflict.key, activate: openRecord },
+    { title: "Version shown", format: (conflict) => conflict.authors[0] },
+    { title: "Also edited on", className: "wrap", format: formatOtherAuthors },
+    { title: "Edited", className: "number", format: (conflict) => `${formatAge(conflict.time)} ago` },
+  ], conflicts);
+}
+
+/** @param {string} path A JSON Pointer. @returns {string} */
+const formatPath = (path) => (path === "" ? "(whole record)" : path.slice(1).split("/").map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~")).join(" › "));
+
+/** @param {Origin} origin @returns {string} */
+const formatOriginTime = ({ time }) => (time ? new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" }) : "");
+
+/** @param {MemberConflict} conflict @returns {string} */
+function describeConflict({ kind, path, text }) {
+  if (kind === "removed") return path === "" ? "(deleted)" : "(removed)";
+  if (kind === "total") return `(added ${text})`;
+  return kind === "value" ? text : "(not shown: dagkv versions prints it)";
+}
+
+/** @param {Edit} edit @returns {HTMLElement} */
+function createEditItem(edit) {
+  const lines = edit.changes.map((change) => createElement("div", "change", createElement("bdi", "muted", formatPath(change.path)), " ",
+    ...(change.old === undefined ? [] : [createElement("del", "", change.old), " → "]),
+    change.new === undefined ? "(removed)" : createElement("ins", "", change.new)));
+  const omittedCount = edit.change_count - edit.changes.length;
+  const note = edit.deleted ? "Deleted the record." : !edit.is_compared ? "Saved the record. The version before it is not at hand for a comparison."
+    : omittedCount > 0 ? `and ${formatCount(omittedCount)} more` : lines.length === 0 ? "Saved the record without a change." : "";
+  return createElement("li", "", createElement("div", "", createElement("bdi", "author", edit.author ?? ""), " ", createElement("span", "muted", formatOriginTime(edit))),
+    ...lines, createElement("div", "muted", note));
+}
+
+/** @param {RecordSummary} record */
+function appendHistory(record) {
+  findElement("#record-history ol").append(...record.history.map(createEditItem));
+  findElement("#earlier-edits").hidden = !record.next_page;
+  if (record.is_history_truncated) findElement("#history-truncated").hidden = false;
+}
+
+/** @param {RecordSummary} record */
+function renderRecord(record) {
+  const { state, members, conflicts, conflict_count: conflictCount } = record;
+  findElement("#record").hidden = false;
+  setText("#record h3", record.key);
+  setText("#record-state", state === "deleted" ? "This record is deleted." : state === "present" ? `As of ${formatOriginTime({ time: new Date().toISOString() })}`
+    : `No record has this key.${record.similar_keys.length > 0 ? " These start with it:" : ""}`);
+  renderTable("#similar-keys", [{ title: "Record", className: "identifier wrap", format: (key) => key, activate: openRecord }], record.similar_keys);
+  /** @type {Column<Member>} */
+  const pathColumn = { title: "Field", className: "wrap", format: (member) => formatPath(member.path) };
+  /** @type {Column<Origin>[]} */
+  const originColumns = [{ title: "Changed by", format: (origin) => origin.author ?? "" }, { title: "When", className: "muted", format: formatOriginTime }];
+  const memberTexts = new Map(members.map((member) => [member.path, member.text]));
+  findElement("#record-conflicts").hidden = conflictCount === 0;
+  setText("#record-conflicts strong", `${formatCount(conflictCount)} ${conflictCount === 1 ? "edit is" : "edits are"} not part of this record`
+    + (conflicts.length < conflictCount ? `; the first ${conflicts.length} follow` : ""));
+  renderTable("#record-conflicts", [
+    pathColumn, { title: "Value shown", className: "wrap value", format: (conflict) => memberTexts.get(conflict.path) ?? "" },
+    { title: "Other edit", className: "wrap value", format: describeConflict }, ...originColumns,
+  ], conflicts);
+  renderTable("#record-members", [pathColumn, { title: "Value", className: "wrap value", format: (member) => member.text }, ...originColumns], members);
+  findElement("#record-history").hidden = record.history.length === 0 && !record.is_history_truncated;
+  findElement("#record-history ol").replaceChildren();
+  findElement("#history-truncated").hidden = true;
+  appendHistory(record);
+}
+
+/** Shows the record key, or with startAfter adds a page to its history. @param {string} key @param {string} startAfter */
+async function lookUpRecord(key, startAfter = "") {
+  const lookupNumber = ++lookupCount;
+  setText("#lookup-message", "Looking it up…");
+  const [result] = await Promise.allSettled([fetchJSON(`v1/status/record?${new URLSearchParams({ key, start_after: startAfter })}`)]);
+  if (lookupNumber !== lookupCount) return;
+  if (result.status === "fulfilled") {
+    setText("#lookup-message", "");
+    shownRecord = result.value;
+    if (!startAfter) getSelection()?.removeAllRanges(); // A selection would pause the tables.
+    (startAfter ? appendHistory : renderRecord)(result.value);
+    return;
+  }
+  findElement("#record").hidden = !startAfter;
+  const needsToken = isRefusal(result.reason);
+  setText("#lookup-message", needsToken ? "To show records, this page needs a token with read access."
+    : `The lookup failed: ${result.reason instanceof StatusError ? result.reason.message : "the device is not answering"}`);
+  if (needsToken) requestToken(findElement("#lookup"));
+}
+
+/** @param {string} key */
+function openRecord(key) {
+  lookupInput.value = key;
+  findElement("#lookup").scrollIntoView();
+  lookUpRecord(key);
+}
