@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One rule for gaps and senders](gaps.md)
 - [Catch-up speed](catch-up-speed.md)
 - [Work that short connections repeat](short-connections.md)
+- [Stalls on ordinary links](link-stalls.md)
 - [Streams that overlap on a tablet](overlapping-streams.md)
 - [Bounding the control plane](control-plane.md)
 - [A relay under overload](overload.md)

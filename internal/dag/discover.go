@@ -11,12 +11,10 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// The first rounds ask little, so that discovery fits in a connection that carries only 50 kB.
+// The first rounds ask little, since they usually suffice.
 const (
 	smallRoundCount = 3
 	smallSampleSize = 192
-	// resumedRoundCount more rounds are small after a cut. Full samples in both directions would fill each new connection.
-	resumedRoundCount = 8
 	// MaxSampleSize limits Step.Ask.
 	MaxSampleSize = 1024
 )
@@ -60,9 +58,10 @@ func (p *Plan) classify(window store.Range) (undecided []uint64, err error) {
 // descendants, and blocks further on, whose presence settles their ancestors.
 func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 	size := smallSampleSize
-	if p.roundCount++; p.roundCount > smallRoundCount+p.extraSmallRounds {
+	if p.roundCount++; p.roundCount > smallRoundCount {
 		size = MaxSampleSize
 	}
+	size = min(size, p.MaxAskCount)
 	sample := undecided
 	if p.roundCount > smallRoundCount && p.roundCount%2 == 0 {
 		// A long discovery means concurrent blocks, which settle nothing else. Only the oldest can be sent next.
@@ -187,7 +186,7 @@ type Progress struct{ confirmed *roaring64.Bitmap }
 // SaveProgress returns the progress of a discovery that took many rounds, or nil. The plan must not be used after Resume.
 func (p *Plan) SaveProgress() *Progress {
 	// The questions about the heads of a hole do not count as rounds.
-	if p.roundCount < smallRoundCount && p.confirmed.GetCardinality() < smallRoundCount*smallSampleSize/2 {
+	if p.roundCount < smallRoundCount && p.confirmed.GetCardinality() < uint64(smallRoundCount*min(smallSampleSize, p.MaxAskCount)/2) {
 		return nil
 	}
 	return &Progress{p.confirmed}
@@ -195,7 +194,7 @@ func (p *Plan) SaveProgress() *Progress {
 
 // Resume starts a new plan for the same peer and log with the progress of an earlier one.
 func (p *Plan) Resume(progress *Progress) {
-	p.confirmed, p.roundCount, p.extraSmallRounds = progress.confirmed, smallRoundCount, resumedRoundCount
+	p.confirmed, p.roundCount = progress.confirmed, smallRoundCount
 	for positions := p.confirmed.Iterator(); positions.HasNext(); {
 		p.markStored(positions.Next())
 	}

@@ -85,9 +85,10 @@ func (p *Plan) askAboutHole(hole store.Hole) (Step, error) {
 		p.hasAskedHeads = true
 		sample := append(p.takeFork(), p.listUnsettled(p.view.Heads[max(0, len(p.view.Heads)-smallSampleSize/2):])...)
 		slices.Sort(sample)
-		return p.askExactly(slices.Compact(sample))
+		sample = slices.Compact(sample)
+		return p.askExactly(sample[max(0, len(sample)-p.MaxAskCount):])
 	}
-	step, err := p.askExactly(unsettled[:min(len(unsettled), smallSampleSize)])
+	step, err := p.askExactly(unsettled[:min(len(unsettled), smallSampleSize, p.MaxAskCount)])
 	if err == nil && len(step.Ask) == 0 {
 		err = ErrNeedsState
 	}

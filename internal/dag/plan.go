@@ -44,8 +44,8 @@ type Request struct {
 	// Have are stored blocks. If Complete, every stored block is one of them or their ancestor.
 	Have     []block.ID
 	Complete bool
-	// Digest, unless Complete, is the store.View.Digest of the peer.
-	Digest block.ID
+	// HeadDigests, unless empty, are the result of DigestHeads for stored blocks.
+	HeadDigests []block.ID
 	// Missing are the parents of stored blocks that are not stored.
 	Missing []block.Ref
 }
@@ -63,6 +63,8 @@ type Step struct {
 type Plan struct {
 	// Alignment, unless it is 0, ends the steps at its multiples instead of the ends of stored packs.
 	Alignment uint64
+	// MaxAskCount limits the samples of the next steps. It must be at least 8.
+	MaxAskCount int
 
 	log  Log
 	view *store.View
@@ -80,11 +82,13 @@ type Plan struct {
 	// unknownHave and unknownMissing are the blocks of the request that are not in the log yet.
 	unknownHave    []block.ID
 	unknownMissing []block.Ref
+	// headDigests is Request.HeadDigests until the first step.
+	headDigests []block.ID
 
 	// confirmed has the positions that the peer has answered "stored" for.
-	confirmed                    *roaring64.Bitmap
-	asked                        []uint64
-	roundCount, extraSmallRounds int
+	confirmed  *roaring64.Bitmap
+	asked      []uint64
+	roundCount int
 	// fork is the argument of SuggestFork until it has been asked about, or 0.
 	fork uint64
 	// hasAskedHeads says that the question that usually settles all holes has been asked.
@@ -101,12 +105,7 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 	p := &Plan{
 		log: log, view: log.View(), exact: request.Complete, isComplete: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
-		missingRefs: request.Missing,
-	}
-	if !request.Complete && request.Digest == p.view.Digest() {
-		for _, head := range p.view.Heads {
-			p.markStored(head.Position)
-		}
+		missingRefs: request.Missing, headDigests: request.HeadDigests, MaxAskCount: MaxSampleSize,
 	}
 	return p, p.resolveRequest()
 }
@@ -158,6 +157,13 @@ func (p *Plan) resolveMissing(ref block.Ref) (bool, error) {
 	return true, nil
 }
 
+// MarkStored takes a block that the peer is known to have merged. It ignores one that it cannot find below End.
+func (p *Plan) MarkStored(id block.ID) {
+	if position, found, err := p.log.FindPosition(id); found && err == nil && position < p.view.End {
+		p.markStored(position)
+	}
+}
+
 // IsPeerAhead reports whether the peer has blocks that may still enter the log
 // after End. New blocks then have to be planned with Extend instead of pushed.
 func (p *Plan) IsPeerAhead() bool {
@@ -196,8 +202,10 @@ func (p *Plan) isSettled(position uint64) bool {
 // Next does a bounded amount of work.
 func (p *Plan) Next() (Step, error) {
 	if p.fillPlan != nil {
+		p.fillPlan.MaxAskCount = p.MaxAskCount
 		return p.advanceFill()
 	}
+	p.matchHeadDigests()
 	// A reconnected writer's tips arrive while it is being served, which saves reading the links of the rest.
 	if !p.exact && p.isComplete && len(p.unknownHave) > 0 {
 		if err := p.resolveRequest(); err != nil {

@@ -318,6 +318,7 @@ func requireDiscoveryProgress(t *testing.T, questionsPerConnection int) {
 		plan, err := dag.NewPlan(s, g.describeClient(stored, 0))
 		if requireNoError(t, err); progress != nil {
 			plan.Resume(progress)
+			plan.MaxAskCount = questionsPerConnection / 8 // The sender does this after a cut.
 		}
 		for remaining := questionsPerConnection; ; {
 			step, err := plan.Next()

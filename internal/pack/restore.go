@@ -87,7 +87,10 @@ type valueInput struct {
 
 func (r *restorer) run() error {
 	if r.inputs == nil {
-		r.inputs, r.payload = make([]valueInput, len(r.values)), columns{values: make([]byte, 0, r.rawSize)}
+		r.inputs = make([]valueInput, len(r.values))
+	}
+	if r.payload.values == nil {
+		r.payload.values = make([]byte, 0, r.rawSize)
 	}
 	err := r.restoreBlocks()
 	if err == nil || errors.Is(err, ErrMissingBase) {
@@ -197,6 +200,25 @@ func (r *restorer) findMissingBases() {
 	}
 }
 
+// PredictMissing makes ListMissing valid for a compact pack that waits behind an unresolved one. writtenKeys has the keys of
+// the packs in between, whose values are probably the bases, and gains those of this pack. hasBase is asked about the other bases, once.
+func (i *Incoming) PredictMissing(writtenKeys map[string]bool, hasBase func(BaseRef) bool) {
+	r, index := i.restorer, 0
+	isFirstCall := r.inputs == nil
+	if isFirstCall {
+		r.inputs = make([]valueInput, len(r.values))
+	}
+	for _, b := range r.blocks {
+		for _, operation := range b.Operations {
+			key := string(operation.Key)
+			if isFirstCall && r.values[index].hasBase && !writtenKeys[key] && !hasBase(BaseRef{key, r.values[index].selector}) {
+				r.inputs[index] = valueInput{isTaken: true, isMissing: true}
+			}
+			index, writtenKeys[key] = index+1, true
+		}
+	}
+}
+
 // ListMissing returns the values that Resolve needs after ErrMissingBase, in the order of their operations.
 func (i *Incoming) ListMissing() (missing []MissingValue) {
 	r, index := i.restorer, 0
@@ -211,13 +233,14 @@ func (i *Incoming) ListMissing() (missing []MissingValue) {
 	return missing
 }
 
-// SupplyValues takes the first values of ListMissing.
-func (i *Incoming) SupplyValues(values []WholeValue) {
+// SupplyValues takes the first values of ListMissing, and returns those that exceed it.
+func (i *Incoming) SupplyValues(values []WholeValue) []WholeValue {
 	for index := range i.restorer.inputs {
 		if input := &i.restorer.inputs[index]; input.isMissing && len(values) > 0 {
 			input.isMissing, input.whole, values = false, &values[0], values[1:]
 		}
 	}
+	return values
 }
 
 // GetWholeValue returns what a receiver needs in place of the edit of operation against the base with selector.
@@ -231,7 +254,7 @@ func GetWholeValue(operation *block.Operation, selector Selector) WholeValue {
 	return whole
 }
 
-// EncodeWholeValues returns a section with values, which are those of one compact pack.
+// EncodeWholeValues returns a section with values, which have at most the size of one compact pack.
 func EncodeWholeValues(values []WholeValue) []byte {
 	var raw []byte
 	for _, value := range values {

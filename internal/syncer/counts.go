@@ -34,6 +34,7 @@ func (s *Session) handleCountRequest(m *wire.CountRequest) {
 
 // recordDelivery precedes the commit of blocks that the peer has sent.
 func (s *Session) recordDelivery(merged *store.LogPack) {
+	s.sender.RecordReceived(merged.GetBlockLink(len(merged.Blocks) - 1).Hash.ID())
 	if s.counts.request.IsUrgent {
 		s.counts.deliveredEnd = merged.Range().End
 	}

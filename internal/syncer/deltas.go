@@ -13,26 +13,16 @@ import (
 // A relay sends a tablet its values as edits of the versions that they supersede. The tablet withdraws that permission while
 // it would lack many bases. If it lacks one nonetheless, it asks for that value. The later packs name the block by a hash
 // that depends on the value, so they wait for the reply, together with the messages that are ordered with them.
+// Each request also covers the packs that are waiting already, so a backlog does not take a round trip per pack.
 const (
 	// maxPostponedBytes is twice the largest send window, which limits the postponed fragments.
 	maxPostponedBytes = 8 << 20
 	// postponedMessageOverhead is the memory of a postponed message beyond its frame.
 	postponedMessageOverhead = 64
-	// maxBacklogRequests limits the round trips for the values of one backlog of postponed packs; see valueBacklog.
-	maxBacklogRequests = 16
-	// maxDiscardedBytesPerRequest limits the postponed packs that a reconnect may discard for each round trip that it saves.
-	maxDiscardedBytesPerRequest = 4 << 10
+	// maxLookaheadBytes limits the uncompressed size of the postponed packs that are decoded for one request. Each counts for minLookaheadBytes at least.
+	maxLookaheadBytes = 8 << 20
+	minLookaheadBytes = maxLookaheadBytes / wire.MaxValueRefs
 )
-
-var errManyMissingBases = errors.New("too many postponed packs lack the bases of their edits")
-
-// valueBacklog counts the value requests and the handled postponed messages since no pack was unresolved.
-type valueBacklog struct{ requestCount, handledCount int }
-
-// isTooSlow reports whether the backlog has taken maxBacklogRequests, and postponedCount messages would take more than that again at its rate.
-func (b valueBacklog) isTooSlow(postponedCount int) bool {
-	return b.requestCount >= maxBacklogRequests && postponedCount*b.requestCount > maxBacklogRequests*b.handledCount
-}
 
 // deltaTotals belongs to a replica, whose mutex guards it.
 type deltaTotals struct {
@@ -51,17 +41,13 @@ type deltaSession struct {
 	isAwaitingValues atomic.Bool
 	postponed        []*Message
 	postponedBytes   int
-	backlog          valueBacklog
+	// requested are the packs of the open request.
+	requested []*pack.Incoming
 	// undecodedCount counts the fragments that Decode has left to Handle, since a decoded pack takes twenty times the memory.
 	// Handle owns the receiver's decoder while there are any.
 	undecodedCount atomic.Int32
 	// hasUndecodablePack says that a compact pack has ended the connection. The peer may have it stored, and would send it again.
 	hasUndecodablePack atomic.Bool
-}
-
-func (d *deltaSession) shouldDiscardBacklog() bool {
-	remainingRequests := len(d.postponed) * d.backlog.requestCount / max(1, d.backlog.handledCount)
-	return d.backlog.isTooSlow(len(d.postponed)) && d.postponedBytes/maxDiscardedBytesPerRequest <= remainingRequests
 }
 
 // updateDeltas tells the peer of a change. Staged blocks are no bases, and later blocks descend from them.
@@ -78,7 +64,7 @@ func (s *Session) updateDeltas() {
 	}
 }
 
-// CountDeltas returns how many packs this node has encoded with edits, and how many values it has requested for a missing base.
+// CountDeltas returns how many packs this node has encoded with edits, and how many values it has received for a missing base.
 func (r *Replica) CountDeltas() (compactPackCount, missingBaseCount uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -90,25 +76,43 @@ func (s *Session) suspendPack(now time.Time, m *Message, cause error) {
 	r := s.replica
 	s.deltas.unresolved = m
 	s.deltas.isAwaitingValues.Store(true)
+	var request *wire.ValueRequest
+	if errors.Is(cause, pack.ErrMissingBase) {
+		if s.deltas.requested, cause = s.decodeWaitingPacks(now); cause == nil {
+			request = s.receiver.RequestValues(s.deltas.requested)
+		}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !errors.Is(cause, pack.ErrMissingBase) {
+	if cause != nil {
 		s.abort(cause)
 		return
 	}
-	if s.deltas.shouldDiscardBacklog() {
-		s.abort(errManyMissingBases)
-		return
-	}
-	s.deltas.backlog.requestCount++
-	missing, request := m.fragment.Pack.ListMissing(), &wire.ValueRequest{PackNumber: m.fragment.Pack.CompactNumber}
-	for _, value := range missing[:min(len(missing), wire.MaxValueRefs)] {
-		ref := wire.ValueRef{BlockIndex: value.BlockIndex, OperationIndex: value.OperationIndex, Selector: int(value.Selector)}
-		request.Refs = append(request.Refs, ref)
-	}
-	r.deltas.requestedCount += uint64(len(request.Refs))
 	s.fetch.RecordWorking(now)
 	s.queue(request)
+}
+
+// decodeWaitingPacks returns the unresolved pack, and the compact ones among the first postponed messages.
+func (s *Session) decodeWaitingPacks(now time.Time) (waiting []*pack.Incoming, err error) {
+	d, size := &s.deltas, 0
+	waiting = append(waiting, d.unresolved.fragment.Pack)
+	for index := 0; index < len(d.postponed) && size < maxLookaheadBytes; index++ {
+		m := d.postponed[index]
+		if m.undecoded != nil {
+			if m, err = s.decodeFrame(now, m.undecoded); err != nil {
+				return nil, err
+			}
+			m.releaseMemory()
+			d.postponed[index] = m
+			d.undecodedCount.Add(-1)
+		}
+		if m.fragment != nil && m.fragment.Pack != nil {
+			if size += max(m.fragment.Pack.RawSize, minLookaheadBytes); m.fragment.Pack.IsCompact {
+				waiting = append(waiting, m.fragment.Pack)
+			}
+		}
+	}
+	return waiting, nil
 }
 
 // followsPacks reports whether the peer's sender orders a message with its fragments. Any other may overtake them anyway.
@@ -151,25 +155,26 @@ func (s *Session) handleValues(now time.Time, reply *wire.Values) error {
 		s.suspendPack(now, m, errors.New("peer cannot read the value of an edit whose base is missing"))
 		return nil
 	}
-	m.fragment.Pack.SupplyValues(values)
-	d.unresolved = nil
+	s.replica.mutex.Lock()
+	s.replica.deltas.requestedCount += uint64(len(values))
+	s.replica.mutex.Unlock()
+	for _, incoming := range d.requested {
+		values = incoming.SupplyValues(values)
+	}
+	d.unresolved, d.requested = nil, nil
 	d.isAwaitingValues.Store(false)
 	for err = s.Handle(now, m); err == nil && d.unresolved == nil && len(d.postponed) > 0; err = s.Handle(now, m) {
 		m, d.postponed[0], d.postponed = d.postponed[0], nil, d.postponed[1:]
 		d.postponedBytes -= m.frameSize + postponedMessageOverhead
-		d.backlog.handledCount++
-	}
-	if d.unresolved == nil {
-		d.backlog = valueBacklog{}
 	}
 	return err
 }
 
 // recordUnresolvedPack runs when the session ends.
 func (s *Session) recordUnresolvedPack() {
-	if d := &s.deltas; d.unresolved != nil && !d.shouldDiscardBacklog() {
+	if d := &s.deltas; d.unresolved != nil {
 		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + uint64(d.unresolved.fragment.Pack.Len())
-	} else if d.unresolved != nil || d.hasUndecodablePack.Load() {
+	} else if d.hasUndecodablePack.Load() {
 		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + pack.MaxBlocks
 	}
 }

@@ -245,7 +245,7 @@ func TestSecondOfTwoConcurrentEditsHasNoBase(t *testing.T) {
 
 func TestBacklogWithoutBasesTakesNoRoundTripPerPack(t *testing.T) {
 	t.Parallel()
-	for _, packCount := range []int{maxBacklogRequests, documentCount} {
+	for _, packCount := range []int{16, documentCount} {
 		f := newFleetWithoutBases(t, documentCount, 0)
 		tablet := f.tablets[0]
 		f.relay.disableDownloads()
@@ -265,30 +265,8 @@ func TestBacklogWithoutBasesTakesNoRoundTripPerPack(t *testing.T) {
 		tabletEnd.bytesPerStep = 0
 		f.runUntil(time.Minute, "the end of the backlog", func() bool { return tabletEnd.isClosed || f.hasRelayHead() })
 		requestCount := tabletEnd.countSent(&wire.ValueRequest{})
-		if tabletEnd.isClosed != (packCount > maxBacklogRequests) {
-			t.Errorf("%d packs ended the connection with %v after %d value requests, expected an error only above %d packs",
-				packCount, tabletEnd.err, requestCount, maxBacklogRequests)
-		}
-		if tabletEnd.isClosed {
-			tabletEnd = f.connect(tablet, f.relay).peer
-			f.runUntil(3*time.Second, "the relay's blocks", f.hasRelayHead)
-			requestCount += tabletEnd.countSent(&wire.ValueRequest{})
-		}
-		if requestCount == 0 || requestCount > maxBacklogRequests {
-			t.Errorf("%d packs took %d value requests, expected 1 to %d", packCount, requestCount, maxBacklogRequests)
-		}
-	}
-}
-
-func TestLargeBacklogWithoutBasesIsNotDiscarded(t *testing.T) {
-	t.Parallel()
-	for postponedBytes, expected := range map[int]bool{20_000: true, 300_000: true, 4 << 20: false} {
-		session := deltaSession{
-			postponed: make([]*Message, 100), postponedBytes: postponedBytes,
-			backlog: valueBacklog{requestCount: maxBacklogRequests, handledCount: maxBacklogRequests},
-		}
-		if actual := session.shouldDiscardBacklog(); actual != expected {
-			t.Errorf("shouldDiscardBacklog = %t for %d postponed bytes, expected %t", actual, postponedBytes, expected)
+		if tabletEnd.isClosed || requestCount == 0 || requestCount > 2 {
+			t.Errorf("%d packs took %d value requests and ended the connection with %v, expected 1 or 2 and no error", packCount, requestCount, tabletEnd.err)
 		}
 	}
 }

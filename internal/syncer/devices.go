@@ -191,6 +191,7 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 	}
 	hello := &wire.Hello{Genesis: r.getDataset(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
 	hello.Revision, hello.Capabilities, hello.IsUploadOnly = wire.Revision, s.capabilities, r.isUploadOnly
+	hello.ExpectedBytes = s.sender.Size.Estimate()
 	hello.IncarnationID, s.rows.sentIncarnationID = r.record.current.IncarnationID, r.record.current.IncarnationID
 	if s.peer.IsRelay {
 		hello.Release, hello.HasMetNoRelay = r.config.Release, !r.config.IsRelay && !r.devices.table.HasRelayMark()

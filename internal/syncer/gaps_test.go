@@ -290,3 +290,26 @@ func TestGapsBeyondTheListOfOneRequestAreFetched(t *testing.T) {
 	relay.SetFaults(unreadable, false)
 	network.runUntil(20*time.Second, "only the unreadable blocks are missing", func() bool { return len(tablet.store.Tips().Missing) == len(unreadable) })
 }
+
+func TestUnreachableBlockCostsNoTraffic(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("key", 10)
+	requireNoError(t, relay.store.Sync())
+	relay.withholdFrom(1)
+	link := network.connect(tablet, relay)
+	// The measurement starts after the grace period and the first idle pings, and spans a whole number of the later ones.
+	measureBytes := func() int {
+		network.maintainFor(2 * time.Minute)
+		link.sentBytes, link.peer.sentBytes = 0, 0
+		network.maintainFor(2 * time.Minute)
+		return link.sentBytes + link.peer.sentBytes
+	}
+	waitingBytes := measureBytes()
+	relay.SetFaults(nil, false)
+	network.converge(2*time.Second, "key/0")
+	if idleBytes := measureBytes(); waitingBytes > idleBytes {
+		t.Errorf("a waiting link carries %d bytes in two minutes, and an idle one %d", waitingBytes, idleBytes)
+	}
+}

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/norvane/dagkv/internal/wire"
-
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/tree"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 func (e *testEnd) countFrames() (count int) {
@@ -151,4 +151,20 @@ func TestUploadOnlyTabletDownloadsNothing(t *testing.T) {
 	end.close(errors.New("reconnect"))
 	network.connect(tablet, relay)
 	network.runUntil(time.Second, "the tablet catches up", func() bool { return tablet.hasKey("live/0") })
+}
+
+// Either tablet may be the only one that can dial, and only one of them pings.
+func TestBothTabletsCloseADeadIdleConnectionWithinTheConvergenceTime(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		network := newTestNetwork(t)
+		observer, other := network.addNode(names[0], false), network.addNode(names[1], false)
+		end := network.connect(other, observer)
+		network.runFor(2 * time.Minute)
+		frameCount := end.countFrames()
+		network.runUntil(time.Minute, "a ping and its answer", func() bool { return end.countFrames() >= frameCount+2 })
+		network.step()
+		end.peer.peer, end.peer = nil, nil // Neither frames nor the end of the connection arrive.
+		network.runUntil(backoff.ConvergenceTime*4/5+time.Second, observer.name+" closes the connection", func() bool { return end.isClosed })
+	}
 }

@@ -12,36 +12,14 @@ import (
 
 // These tests show bugs of docs/known-issues.md that stall a node or exceed a limit. A failed set-up is still an error.
 
-// countShortConnections connects tablet to relay for connectionBytes at a time, until it has a further block or maxCount is reached.
-func (n *testNetwork) countShortConnections(tablet, relay *testNode, connectionBytes, maxCount int) (count int) {
-	n.step()
-	for end := tablet.store.View().End; count < maxCount && tablet.store.View().End == end; count++ {
-		link := n.connect(tablet, relay)
-		link.remainingBytes, link.peer.remainingBytes = connectionBytes, connectionBytes
-		n.maintainFor(time.Second)
-		link.close(nil)
-	}
-	return count
-}
-
-func TestKnownFaultShortConnectionsMakeNoProgress(t *testing.T) {
+func TestKnownFaultLinksOfABlockExceedAShortConnection(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.writeRandom(50, 1<<10)
-	expectFailure(t, network.countShortConnections(tablet, relay, 3000, 60) < 60, "60 connections of 3 kB deliver no block of 1 kB")
-}
-
-func TestKnownFaultThousandsOfHeadsTakeSeveralConnections(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.addHeads(3000)
+	relay.addHeads(block.MaxParents)
 	tablet.copyLog(relay)
 	relay.write("relay", 1)
-	tablet.write("tablet", 1)
-	count := network.countShortConnections(tablet, relay, 50_000, 2)
-	expectFailure(t, count == 1, fmt.Sprintf("the first block takes at least %d connections of 50 kB", count))
+	expectFailure(t, network.countShortConnections(tablet, relay, 6000, 20) < 20, "20 connections of 6 kB deliver no block with 256 parents")
 }
 
 // The new values are smaller than the deleted ones.
@@ -130,27 +108,6 @@ func TestKnownFaultResumedStreamRepeatsBlocks(t *testing.T) {
 	network.runFor(5 * time.Second)
 	duplicateCount := tablet.Counters().BlocksDuplicate
 	expectFailure(t, duplicateCount == 0, fmt.Sprintf("%d of 2000 blocks have arrived twice", duplicateCount))
-}
-
-func TestKnownFaultUnreachableBlockCostsTraffic(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.write("key", 10)
-	requireNoError(t, relay.store.Sync())
-	relay.withholdFrom(1)
-	link := network.connect(tablet, relay)
-	measureBytesPerMinute := func() int {
-		network.maintainFor(time.Minute)
-		link.sentBytes, link.peer.sentBytes = 0, 0
-		network.maintainFor(time.Minute)
-		return link.sentBytes + link.peer.sentBytes
-	}
-	waitingBytes := measureBytesPerMinute()
-	relay.SetFaults(nil, false)
-	network.converge(time.Minute, "key/0")
-	idleBytes := measureBytesPerMinute()
-	expectFailure(t, waitingBytes <= idleBytes, fmt.Sprintf("a waiting link carries %d bytes a minute, and an idle one %d", waitingBytes, idleBytes))
 }
 
 func TestNewTabletJoinsBesideAFullRecoveringRelay(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 
 // These do not compile if a list that the other packages build can exceed its message's limit.
 const (
+	_ = uint(wire.MaxHaveCount - dag.MaxHeadDigests)
 	_ = uint(wire.MaxQueryCount - dag.MaxSampleSize)
 	_ = uint(wire.MaxQueryCount - snapshot.MaxAskedBlocks)
 )
@@ -47,6 +48,7 @@ type Message struct {
 // run ahead of Handle, on one other goroutine. An error ends the session.
 func (s *Session) Decode(now time.Time, frame []byte) (*Message, error) {
 	s.recordReceived(now)
+	s.sender.Size.AddReceived(len(frame))
 	if d := &s.deltas; (d.isAwaitingValues.Load() || d.undecodedCount.Load() > 0) && wire.IsPackFrame(frame) {
 		d.undecodedCount.Add(1)
 		return &Message{undecoded: frame, frameSize: len(frame)}, nil

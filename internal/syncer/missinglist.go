@@ -7,8 +7,8 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// A sender takes a missing block that the request omits for a stored one. So a node with more than
-// wire.MaxMissingCount of them lists them in turn, and repeats its request until a whole turn has filled no gap.
+// A sender takes a missing block that the request omits for a stored one. So a node with more of them than
+// one request holds lists them in turn, and repeats its request until a whole turn has filled no gap.
 
 // missingRotation is the state of those requests on one connection. Replica.mutex guards it.
 type missingRotation struct {
@@ -22,12 +22,14 @@ type missingRotation struct {
 func (s *Session) listMissing(request *wire.Fetch, all []store.MissingBlock) {
 	r, rotation := s.replica, &s.gaps.rotation
 	// The blocks that this peer can read go first, in case the list is cut short.
+	maxCount := min(wire.MaxMissingCount, s.sender.Size.GetRefLimit())
 	for _, ref := range s.gaps.readable {
-		if !r.isStored(ref) {
+		if !r.isStored(ref) && len(request.Missing) < maxCount/2 {
 			request.Missing = append(request.Missing, ref)
 		}
 	}
-	room := wire.MaxMissingCount - len(request.Missing)
+	readableCount := len(request.Missing)
+	room := maxCount - readableCount
 	if len(all) <= room {
 		*rotation = missingRotation{}
 	} else {
@@ -37,7 +39,7 @@ func (s *Session) listMissing(request *wire.Fetch, all []store.MissingBlock) {
 		all = all[:room]
 	}
 	for _, missing := range all {
-		if !slices.Contains(s.gaps.readable, missing.Ref()) {
+		if !slices.Contains(request.Missing[:readableCount], missing.Ref()) {
 			request.Missing = append(request.Missing, missing.Ref())
 		}
 	}

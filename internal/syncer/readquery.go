@@ -1,8 +1,13 @@
 package syncer
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -10,6 +15,17 @@ import (
 
 // maxReadQueries limits Session.readQueries.
 const maxReadQueries = 8
+
+// standingProbe is the peer's query with wire.Query.IsStanding. Next owns it, and writes query and lookups under Replica.mutex.
+type standingProbe struct {
+	// query is nil unless it awaits its answer.
+	query   *wire.Query
+	lookups backoff.Backoff
+	// lastResult identifies the last answered probe and its answer.
+	lastResult [sha256.Size]byte
+}
+
+func (p *standingProbe) isDue(now time.Time) bool { return p.query != nil && p.lookups.IsDue(now) }
 
 // queueReadQuery defers a query to Next, where a slow read does not delay received blocks. It takes the mutex itself.
 func (s *Session) queueReadQuery(query *wire.Query) error {
@@ -24,19 +40,39 @@ func (s *Session) queueReadQuery(query *wire.Query) error {
 }
 
 // answerReadQueries runs in Next.
-func (s *Session) answerReadQueries() {
-	s.replica.mutex.Lock()
+func (s *Session) answerReadQueries(now time.Time) {
+	r, standing := s.replica, &s.standingProbe
+	r.mutex.Lock()
 	queries := s.readQueries
-	s.readQueries = nil
-	s.replica.mutex.Unlock()
-	for _, query := range queries {
+	if s.readQueries = nil; standing.isDue(now) || standing.query != nil && len(queries) > 0 {
+		queries, standing.query = slices.Insert(queries, 0, standing.query), nil
+	}
+	r.mutex.Unlock()
+	for index, query := range queries {
 		if query.Predicate == wire.PredicateInSnapshot {
 			s.queueUnlocked(s.answerSnapshotQuery(query))
 		} else {
-			s.identifyBlocks(query.Refs)
-			s.queueUnlocked(s.replica.answerProbe(query))
+			s.answerOrHoldProbe(now, query, query.IsStanding && index == len(queries)-1)
 		}
 	}
+}
+
+// answerOrHoldProbe answers query, unless mayHold is set and the answer would offer nothing and repeat the last one.
+func (s *Session) answerOrHoldProbe(now time.Time, query *wire.Query, mayHold bool) {
+	r, standing := s.replica, &s.standingProbe
+	s.identifyBlocks(query.Refs)
+	answer := r.answerProbe(query)
+	offersState := len(answer.UnreadableBits)+len(answer.PrunedBits)+len(answer.UnknownBits) > 0 && r.checkStateIsServable() == nil
+	result := sha256.Sum256(fmt.Append(nil, query.Refs, answer.Bits, answer.UnreadableBits, answer.PrunedBits, answer.UnknownBits))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if mayHold && result == standing.lastResult && !offersState && !slices.Contains(answer.Bits, true) {
+		standing.query = query
+		standing.lookups.RecordFailure(now, s.getProbePolicy(len(query.Refs)))
+		return
+	}
+	*standing = standingProbe{lastResult: result}
+	s.queue(answer)
 }
 
 // answerProbe says which blocks a fetch would deliver, and for each other block why not.

@@ -128,26 +128,27 @@ type Replica struct {
 	mutex    sync.Mutex
 	sessions []*Session
 	// sessionsByName has the newest session of each peer.
-	sessionsByName map[string]*Session
-	scheduler      *schedule.Scheduler
-	snapshotClient *download.Client
-	readiness      readinessDriver
-	ownPause       ownPause
-	devices        deviceDriver
-	rows           rowDriver
-	upload         uploadState
-	repair         repairClient
-	fill           fillClient
-	carryover      carryover
-	deltas         deltaTotals
-	gaps           gapTracker
-	waiters        []*blockWaiter
-	relayQueries   relayQueryState
-	pruning        pruning
-	verifier       verifier
-	space          spaceState
-	hints          fetchHints
-	pacers         pacerSet
+	sessionsByName  map[string]*Session
+	scheduler       *schedule.Scheduler
+	snapshotClient  *download.Client
+	readiness       readinessDriver
+	ownPause        ownPause
+	devices         deviceDriver
+	rows            rowDriver
+	upload          uploadState
+	repair          repairClient
+	fill            fillClient
+	carryover       carryover
+	connectionSizes connectionSizes
+	deltas          deltaTotals
+	gaps            gapTracker
+	waiters         []*blockWaiter
+	relayQueries    relayQueryState
+	pruning         pruning
+	verifier        verifier
+	space           spaceState
+	hints           fetchHints
+	pacers          pacerSet
 
 	tree         *tree.Tree
 	endHistory   endHistory
@@ -180,6 +181,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		forgetter:           forgetter{prunedEnd: config.Store.View().GetPrunedEnd()},
 		totals:              totals{initialSnapshotCount: config.Store.View().SnapshotCount},
 		scheduler:           schedule.New(config.IsRelay),
+		connectionSizes:     make(connectionSizes),
 		sessionsByName:      make(map[string]*Session),
 		gaps:                gapTracker{records: make(map[block.Ref]gapRecord)},
 		tickRequests:        make(chan struct{}, 1),
@@ -372,7 +374,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
 		}
-		if s.snapshot.request != nil || s.fill.served.isCheckDue(now) {
+		if s.snapshot.request != nil || s.fill.served.isCheckDue(now) || s.standingProbe.isDue(now) {
 			s.driver.Wake()
 		}
 		s.evaluateOffer(now)

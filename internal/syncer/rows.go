@@ -365,11 +365,25 @@ func (r *Replica) requestRemovals(now time.Time, view *store.View) {
 			return
 		}
 	}
-	for heads := range slices.Chunk(check.ListHeads(), wire.MaxQueryCount) {
+	// The current heads descend from the saved ones, so they can replace a list that the connection would not carry.
+	asked, maxCount := check.ListHeads(), s.sender.Size.GetRefLimit()
+	isReplaced := len(asked) > maxCount
+	if isReplaced {
+		if asked = store.ListRefs(view.Heads); len(asked) > min(maxCount, wire.MaxQueryCount) || r.State() != StateReady {
+			return
+		}
+	}
+	for heads := range slices.Chunk(asked, wire.MaxQueryCount) {
 		query := &wire.Query{Predicate: wire.PredicateMerged, Refs: heads}
 		if witnesses[index].Name == "" {
 			query.Predicate, query.HopLimit = wire.PredicateOnRelay, wire.MaxRouteLength
 		}
-		s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) { recordMerged(now, wire.SelectRefs(heads, answer.Bits)) }))
+		s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+			if isReplaced && answer.HoldsForAll() {
+				recordMerged(now, check.ListHeads())
+			} else {
+				recordMerged(now, wire.SelectRefs(heads, answer.Bits))
+			}
+		}))
 	}
 }

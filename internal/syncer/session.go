@@ -83,6 +83,7 @@ type Session struct {
 	offer             offerState
 	queries           queryTable
 	readQueries       []*wire.Query
+	standingProbe     standingProbe
 	gaps              gapState
 	confirm           confirmState
 	counts            countState
@@ -120,6 +121,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
 	s.delayDuplicateFetch(now)
+	s.sender.Size.Expect(r.connectionSizes[s.getLinkName()])
 	s.queue(s.makeHello(version1Mark))
 	s.askAboutHoles()
 	s.queueEdgeMessages()
@@ -133,6 +135,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 func (s *Session) Close(now time.Time) {
 	s.receiver.Close()
 	s.sender.Close()
+	s.saveConnectionSize()
 	s.saveDownload()
 	s.closeSnapshot(now)
 	r := s.replica
@@ -204,7 +207,7 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 
 // produceFragments is the part of Next that reads the disk.
 func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool, err error) {
-	s.answerReadQueries()
+	s.answerReadQueries(now)
 	s.readCounts(now)
 	if !s.replica.config.IsRelay && !s.rows.maySendBlocks.Load() {
 		return nil, false, nil
@@ -241,8 +244,9 @@ func (s *Session) takeFrames(now time.Time, fragments [][]byte) [][]byte {
 		s.recordActivity(now)
 	}
 	s.outbox, s.outboxBytes, s.hasQueuedActivity = nil, 0, false
-	if len(frames) > 0 {
+	for _, frame := range frames {
 		s.edge.RecordSent(now)
+		s.sender.Size.AddSent(len(frame))
 	}
 	return frames
 }
@@ -318,6 +322,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 			return false, err
 		}
 		s.hasHello, s.hello = true, *m
+		s.sender.Size.Expect(m.ExpectedBytes)
 		if err = s.checkDataset(); err == nil {
 			s.recordHello(now)
 			s.replica.resumeFill(now)

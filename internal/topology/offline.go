@@ -4,6 +4,8 @@ import (
 	"errors"
 	"syscall"
 	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
 )
 
 // A tablet that has been offline for long dials in rounds, between which its radio can sleep.
@@ -12,7 +14,7 @@ const (
 	offlineBackoffDelay = 2 * time.Minute
 	// MaxOfflineInterval is the longest time between two rounds. If the app does not report network
 	// changes, it leaves two thirds of the promised 60 s for the catch-up, or one third after a failed round.
-	MaxOfflineInterval = 20 * time.Second
+	MaxOfflineInterval = backoff.ConvergenceTime / 3
 	// offlineIntervalDivisor makes the interval a share of the time offline.
 	offlineIntervalDivisor = 8
 )

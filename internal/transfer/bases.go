@@ -138,6 +138,22 @@ func (r *baseReader) TakeBase(ref pack.BaseRef) (base pack.Base, found bool) {
 	return r.searchBase(ref)
 }
 
+// hasBase reports whether the store has a base, without taking it.
+func (r *baseReader) hasBase(ref pack.BaseRef) (found bool) {
+	entries, _ := r.store.FindCommittedVersions([]byte(ref.Key)) // The base is then missing.
+	if slices.ContainsFunc(entries, func(entry store.Entry) bool { return pack.GetSelector(entry.Version) == ref.Selector }) {
+		return true
+	}
+	r.store.VisitRecentValues([]store.ValueName{{Key: []byte(ref.Key), Selector: uint16(ref.Selector)}}, func(int, store.RecentValue) bool {
+		found = true
+		return false
+	})
+	if !found {
+		_, found = r.searchBase(ref)
+	}
+	return found
+}
+
 // searchBase also finds a version that this node has superseded already, as with an edit that the sender had not received.
 func (r *baseReader) searchBase(ref pack.BaseRef) (base pack.Base, found bool) {
 	if r.searchDebtBytes = max(0, r.searchDebtBytes-searchAllowanceBytes); r.searchDebtBytes > maxSearchDebtBytes {

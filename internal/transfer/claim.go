@@ -24,7 +24,7 @@ func (d *Sender) claimPending(conditions Conditions) {
 		return
 	}
 	for _, positions := range unclaimed {
-		if uint64(len(f.claimed))+positions.Len() > wire.MaxQueryCount {
+		if uint64(len(f.claimed))+positions.Len() > uint64(min(wire.MaxQueryCount, d.Size.GetRefLimit())) {
 			// The tips of a new request settle a long push without the lease.
 			reason := wire.EndDeferred
 			if f.hasCaughtUp {

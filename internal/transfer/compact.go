@@ -138,7 +138,7 @@ func (d *Sender) startStoredPack(heldDictionaries []block.ID) bool {
 	}
 	p := g.packs[index].compactPack
 	positions := store.Range{First: next.First, End: next.First + uint64(p.table.Len())}
-	if positions.End > next.End || !p.fits(d.GetSizeLimit()) || !p.isSendable() {
+	if positions.End > next.End || !p.fits(d.GetSizeLimit()) || !p.isSendable(d.Size.getFragmentBytes()) {
 		return false
 	}
 	d.sendCompactPack(p, []store.Range{positions}, false)
@@ -170,8 +170,8 @@ func (d *Sender) selectDictionary(heldDictionaries []block.ID) (dictionary *pack
 }
 
 // isSendable is false for a large block, since only a payload that every sender would produce can be resumed.
-func (p compactPack) isSendable() bool {
-	return p.Compact != nil && (p.table.Len() > 1 || len(p.Payload) <= FragmentBytes)
+func (p compactPack) isSendable(fragmentBytes int) bool {
+	return p.Compact != nil && (p.table.Len() > 1 || len(p.Payload) <= fragmentBytes)
 }
 
 // startCompactPack encodes the first of positions from their edits. It reports false if they need whole values.
@@ -197,7 +197,7 @@ func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []bl
 			p = s.getCompactPack(g, takePositions(positions, uint64(p.table.Len()/2)), dictionary)
 		}
 	})
-	if !p.isSendable() || isDominatedByLinks(p.rawSize, d.countForgottenParents(p.table)*parentBytes) {
+	if !p.isSendable(d.Size.getFragmentBytes()) || isDominatedByLinks(p.rawSize, d.countForgottenParents(p.table)*parentBytes) {
 		return isThrottled
 	}
 	if stream.untrainedBytes += len(p.Payload); dictionary != nil {
@@ -226,7 +226,7 @@ func (d *Sender) sendCompactPack(p compactPack, positions []store.Range, peerHas
 	d.fetch.packer.skipTo(positions[len(positions)-1].End)
 	d.fetch.partialPush = store.Range{}
 	d.recordCompactPack(positions)
-	d.current = newOutgoing(d.encoder.AppendCompactHeader(nil, p.table, p.Compact, p.groupIndex, peerHasDictionary), p.Payload, false, nil)
+	d.current = d.newOutgoing(d.encoder.AppendCompactHeader(nil, p.table, p.Compact, p.groupIndex, peerHasDictionary), p.Payload, false, nil)
 }
 
 // getCompactPack encodes a range of the log once for all peers. The result is zero if positions have no compact form.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -24,6 +25,9 @@ type Status struct {
 // control is the part of a Sender that other goroutines use. The methods in this file are safe
 // for concurrent use. They never call the Host, so the caller may hold the Host's lock.
 type control struct {
+	// Size limits the messages of a connection that is expected to be cut early.
+	Size ConnectionSize
+
 	mutex  sync.Mutex
 	status Status
 	// request, isStopRequested and answer wait for the next Step.
@@ -38,6 +42,8 @@ type control struct {
 	echo []store.Range
 	// The peer may have any block below claimRequiredEnd, so a follow claims those before it pushes them.
 	claimRequiredEnd uint64
+	// received is the last block that the peer has sent, so it has its ancestors too.
+	received block.ID
 }
 
 // Status returns the state as of the last Step.
@@ -135,7 +141,7 @@ func (c *control) SetWindow(size uint64) {
 func (c *control) GetSizeLimit() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return int(min(max(FirstPackBytes, c.flow.sent), 2*wire.MaxPayloadBytes))
+	return max(min(FirstPackBytes, c.Size.GetMessageLimit()), int(min(c.flow.sent, 2*wire.MaxPayloadBytes)))
 }
 
 // AddEcho records that the peer has the blocks at positions, which follow those of earlier calls.
@@ -150,6 +156,19 @@ func (c *control) AddEcho(positions store.Range) {
 	if len(c.echo) > maxEchoRanges {
 		c.claimRequiredEnd, c.echo = max(c.claimRequiredEnd, c.echo[0].End), c.echo[1:]
 	}
+}
+
+// RecordReceived records that the peer has sent a block.
+func (c *control) RecordReceived(id block.ID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.received = id
+}
+
+func (c *control) getReceived() block.ID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.received
 }
 
 // RequireClaim records that the peer may have blocks below end. It must precede the publication of those blocks.

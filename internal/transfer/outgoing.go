@@ -14,9 +14,9 @@ import (
 
 // A pack travels as its header and payload, cut into fragments between which other messages can pass.
 const (
-	// FragmentBytes is also the payload size above which a single block is resumable.
+	// FragmentBytes is the size of a fragment, unless ConnectionSize lowers it.
 	FragmentBytes = 8 << 10
-	// FirstPackBytes is the size limit of a connection's first pack.
+	// FirstPackBytes is the size limit of a connection's first pack, with the same exception.
 	FirstPackBytes = 8 << 10
 	// maxRepairBytes, per round trip, is a repair's share of the link, unless one block is larger.
 	maxRepairBytes = 64 << 10
@@ -39,9 +39,9 @@ type outgoingPack struct {
 
 // newOutgoing starts a pack, or a snapshot chunk if header is empty. isRepeatable
 // says that the next connection would produce the same payload.
-func newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Partial) *outgoingPack {
+func (d *Sender) newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Partial) *outgoingPack {
 	start := &wire.PackStart{HeaderSize: len(header), PayloadSize: len(payload)}
-	if isRepeatable && len(payload) > FragmentBytes {
+	if isRepeatable && len(payload) > d.Size.getFragmentBytes() {
 		start.Digest = digestPayload(payload)
 		index := slices.IndexFunc(partials, func(partial wire.Partial) bool { return partial.Digest == start.Digest })
 		if index >= 0 && !defect.IsEnabled(defect.RestartLargeBlock) {
@@ -53,9 +53,9 @@ func newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Part
 
 func (o *outgoingPack) hasFrame() bool { return len(o.header)+len(o.payload) > 0 }
 
-func (o *outgoingPack) takeFrame() []byte {
-	headerSize := min(len(o.header), FragmentBytes)
-	payloadSize := min(len(o.payload), FragmentBytes-headerSize)
+func (o *outgoingPack) takeFrame(fragmentBytes int) []byte {
+	headerSize := min(len(o.header), fragmentBytes)
+	payloadSize := min(len(o.payload), fragmentBytes-headerSize)
 	if defect.IsEnabled(defect.UnfragmentedPack) {
 		payloadSize = len(o.payload)
 	}
@@ -100,13 +100,13 @@ func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoi
 		built = d.server.cache.sampler.ShareByBlock(built.Pack)
 	}
 	header, payload := d.encoder.EncodeShared(built)
-	return newOutgoing(header, payload, built.Len() == 1, partials)
+	return d.newOutgoing(header, payload, built.Len() == 1, partials)
 }
 
 // encodeReferencedPack returns the form of p with back references, or nil if that does not pay.
 func (d *Sender) encodeReferencedPack(p *pack.Pack, positions store.Range) *outgoingPack {
 	// Only a payload that every sender would produce can be resumed.
-	if !d.server.config.IsRelay || uint64(p.Len()) != positions.Len() || p.Len() == 1 && len(p.Payload) > FragmentBytes {
+	if !d.server.config.IsRelay || uint64(p.Len()) != positions.Len() || p.Len() == 1 && len(p.Payload) > d.Size.getFragmentBytes() {
 		return nil
 	}
 	floor, isUseful := d.encoder.FindFloor(p, positions.First)
@@ -117,7 +117,7 @@ func (d *Sender) encodeReferencedPack(p *pack.Pack, positions store.Range) *outg
 	if referenced == nil {
 		return nil
 	}
-	return newOutgoing(d.encoder.AppendReferencedHeader(nil, p, positions.First, referenced), referenced.Payload, false, nil)
+	return d.newOutgoing(d.encoder.AppendReferencedHeader(nil, p, positions.First, referenced), referenced.Payload, false, nil)
 }
 
 // StartRepair starts the pack that answers request, while IsSending is false. It refuses if the first block cannot be read.
@@ -146,7 +146,7 @@ func (d *Sender) StartRepair(request *wire.Repair) {
 
 // StartChunk starts a snapshot chunk, while IsSending is false. isRepeatable says that the next connection would produce the same.
 func (d *Sender) StartChunk(chunk []byte, isRepeatable bool, partials []wire.Partial) {
-	d.current = newOutgoing(nil, chunk, isRepeatable, partials)
+	d.current = d.newOutgoing(nil, chunk, isRepeatable, partials)
 }
 
 // IsSending reports whether a pack or a chunk has fragments left.
@@ -158,7 +158,7 @@ func (d *Sender) TakeFragments(now time.Time) (frames [][]byte) {
 	room := d.flow.getSendLimit()
 	d.mutex.Unlock()
 	for size := 0; size < room && d.current != nil && d.current.hasFrame(); {
-		frame := d.current.takeFrame()
+		frame := d.current.takeFrame(d.Size.getFragmentBytes())
 		frames, size = append(frames, frame), size+len(frame)
 		if !d.current.hasFrame() && d.current.unreadBytes == 0 {
 			d.current.reservation.release()

@@ -117,6 +117,22 @@ func (r *Receiver) Resolve(incoming *pack.Incoming) (*pack.Pack, error) {
 	return p, err
 }
 
+// RequestValues lists the values that waiting lack. Those are consecutive compact packs, and Resolve has failed for the first.
+func (r *Receiver) RequestValues(waiting []*pack.Incoming) *wire.ValueRequest {
+	request, writtenKeys := &wire.ValueRequest{PackNumber: waiting[0].CompactNumber}, make(map[string]bool)
+	for offset, incoming := range waiting {
+		incoming.PredictMissing(writtenKeys, r.bases.hasBase)
+		for _, value := range incoming.ListMissing() {
+			if len(request.Refs) == wire.MaxValueRefs {
+				return request
+			}
+			ref := wire.ValueRef{PackOffset: offset, BlockIndex: value.BlockIndex, OperationIndex: value.OperationIndex, Selector: int(value.Selector)}
+			request.Refs = append(request.Refs, ref)
+		}
+	}
+	return request
+}
+
 // Decode parses a frame into a control message or a fragment. It may run ahead of Consume, on one other goroutine.
 func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment, error) {
 	message, err := wire.Decode(frame)

@@ -209,7 +209,7 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 func (d *Sender) startPlan(now time.Time) (err error) {
 	f, log := &d.fetch, d.server.config.Store
 	f.plan, err = dag.NewPlan(log, dag.Request{
-		Have: f.request.Have, Complete: f.request.IsComplete, Digest: f.request.Digest, Missing: f.request.Missing,
+		Have: f.request.Have, Complete: f.request.IsComplete, HeadDigests: f.request.HeadDigests, Missing: f.request.Missing,
 	})
 	if err != nil {
 		return err
@@ -218,6 +218,9 @@ func (d *Sender) startPlan(now time.Time) (err error) {
 		f.plan.Alignment = d.server.segments.getPackBlocks()
 	}
 	d.host.ResumePlan(f.plan)
+	if received := d.getReceived(); received != (block.ID{}) {
+		f.plan.MarkStored(received)
+	}
 	if unreplicated := log.View().Replication.Unreplicated; len(unreplicated) > 0 {
 		f.plan.SuggestFork(unreplicated[0].First)
 	}
@@ -233,6 +236,7 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		}
 	}
 	var step dag.Step
+	f.plan.MaxAskCount = d.Size.GetRefLimit()
 	d.runThrottled(f.plan.End()-f.plan.Cursor(), func() { step, err = f.plan.Next() })
 	d.lastDiscovery, d.isPlanDone = f.plan.SaveProgress(), step.Done
 	switch {

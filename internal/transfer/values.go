@@ -58,7 +58,7 @@ func (d *Sender) AnswerValueRequest() {
 	}
 	var values []pack.WholeValue
 	if index := request.PackNumber - d.sentCompact.firstNumber; index < uint64(len(d.sentCompact.packs)) {
-		values = d.server.readWholeValues(d.sentCompact.packs[index].positions, request.Refs)
+		values = d.server.readWholeValues(d.sentCompact.packs[index:], request.Refs)
 	}
 	section := pack.EncodeWholeValues(values)
 	for ; len(section) > maxValuesBytes && len(values) > 1; section = pack.EncodeWholeValues(values) {
@@ -67,13 +67,16 @@ func (d *Sender) AnswerValueRequest() {
 	d.host.Queue(&wire.Values{Section: section})
 }
 
-// readWholeValues returns the values of refs in the pack of positions, up to the first that is not an edited one or cannot be read.
-func (s *Server) readWholeValues(positions []store.Range, refs []wire.ValueRef) (values []pack.WholeValue) {
+// readWholeValues returns the values of refs in packs, up to the first that is not an edited one or cannot be read.
+func (s *Server) readWholeValues(packs []sentCompactPack, refs []wire.ValueRef) (values []pack.WholeValue) {
 	var stored *store.LogPack
 	var readable store.Range
 	size := 0
 	for _, ref := range refs {
-		position, err := findPosition(positions, uint64(ref.BlockIndex))
+		if ref.PackOffset >= len(packs) {
+			break
+		}
+		position, err := findPosition(packs[ref.PackOffset].positions, uint64(ref.BlockIndex))
 		if err == nil && !readable.Contains(position) {
 			stored, readable, err = s.getReader().readPack(position, store.DecodeValues)
 		}

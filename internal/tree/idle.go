@@ -1,15 +1,19 @@
 package tree
 
-import "time"
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
+)
 
 // Keepalives every few seconds keep a cellular radio awake. Once a tablet has exchanged nothing else for idleDelay,
 // it makes its connections idle: it pings them all together at growing intervals, and their peers only answer. Any
 // other message wakes a connection, and restarts its timeouts. Between two tablets the one with the lower name pings.
 const (
 	idleDelay = 2 * standbyKeepaliveInterval
-	// The interval doubles from standbyKeepaliveInterval. A dead connection is noticed within maxIdleInterval
-	// plus SilenceTimeout, which leaves time to catch up within the promised 60 s.
-	maxIdleInterval = 4 * standbyKeepaliveInterval
+	// The interval doubles from standbyKeepaliveInterval. A dead connection is noticed within maxIdleInterval, keepaliveInterval
+	// and SilenceTimeout, which leaves a fifth of the convergence time for the dial and for the writes that were missed.
+	maxIdleInterval = backoff.ConvergenceTime * 2 / 3
 	// maxUploadOnlyInterval applies instead to a tablet that downloads nothing. Its next write wakes the connection.
 	maxUploadOnlyInterval = 8 * maxIdleInterval
 	// natLimitLifetime is how long a failed interval is avoided. An outage looks like a NAT's timeout, so the limit must expire.

@@ -154,8 +154,8 @@ func (e *Edge) Check(now time.Time) error {
 	e.wakeIfActive(now)
 	interval, timeout := keepaliveInterval, SilenceTimeout
 	switch {
-	case e.isIdle() && !e.idle.sendsPings:
-		timeout = standbySilenceTimeout // A tablet that sleeps pings late.
+	case e.isIdle() && e.tree.isRelay:
+		timeout = standbySilenceTimeout // A tablet that sleeps pings late, and it is the tablet that redials.
 	case e.relation == RelationStandby && !e.isIdle():
 		interval, timeout = standbyKeepaliveInterval, standbySilenceTimeout
 		if e.isInUse() && e.GetLiveness(now) == LivenessSuspect {

@@ -29,8 +29,8 @@ type Fetch struct {
 	// Have are stored blocks. If IsComplete, every stored block is one of them or their ancestor.
 	IsComplete bool
 	Have       []block.ID
-	// Digest, if set, is that of all merged heads. A peer with the same heads then needs no discovery.
-	Digest block.ID
+	// HeadDigests, if set, are the result of dag.DigestHeads for merged heads that Have lists only in part.
+	HeadDigests []block.ID
 	// Missing are the parents of stored blocks that are not stored.
 	Missing  []block.Ref
 	Partials []Partial
@@ -47,7 +47,7 @@ func (m *Fetch) listFields() []field {
 		{5, "missing", makeRefs(&m.Missing, MaxMissingCount)},
 		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
-		{10, "digest", makeID(&m.Digest)},
+		{11, "head-digests", makeIDs(&m.HeadDigests, MaxHaveCount)},
 	}
 }
 
@@ -72,7 +72,7 @@ func (m *Deltas) listFields() []field {
 }
 
 // ValueRequest asks for the whole values of operations whose bases its sender lacks. The peer replies with Values.
-// PackNumber is the number of compact packs that precede theirs on the connection. That pack has not been reported in a Credit.
+// PackNumber is the number of compact packs that precede the first of theirs on the connection. That pack has not been reported in a Credit.
 type ValueRequest struct {
 	PackNumber uint64
 	Refs       []ValueRef
@@ -82,14 +82,15 @@ func (m *ValueRequest) listFields() []field {
 	return []field{{1, "pack", makeUint(&m.PackNumber)}, {2, "refs", makeStructs(&m.Refs, MaxValueRefs)}}
 }
 
-// ValueRef is a pack.MissingValue.
-type ValueRef struct{ BlockIndex, OperationIndex, Selector int }
+// ValueRef is a pack.MissingValue of the compact pack that is PackOffset after that of ValueRequest.PackNumber.
+type ValueRef struct{ PackOffset, BlockIndex, OperationIndex, Selector int }
 
 func (r *ValueRef) listFields() []field {
 	return []field{
 		{1, "block", makeBoundedUint(&r.BlockIndex, pack.MaxBlocks-1)},
 		{2, "operation", makeBoundedUint(&r.OperationIndex, pack.MaxOperations-1)},
 		{3, "selector", makeBoundedUint(&r.Selector, math.MaxUint16)},
+		{4, "pack-offset", makeBoundedUint(&r.PackOffset, math.MaxUint16)},
 	}
 }
 

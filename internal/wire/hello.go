@@ -10,7 +10,7 @@ import (
 
 // Revision tells apart the builds of one transport.Protocol that cannot sync. Raise it with each
 // incompatible change on any lane. Once a revision is released, a new feature is a Capability instead.
-const Revision = 11
+const Revision = 12
 
 // ErrRevisionMismatch ends a connection with a peer that has another Revision.
 var ErrRevisionMismatch = errors.New("peer has another revision of the protocol")
@@ -48,6 +48,8 @@ type Hello struct {
 	Genesis block.ID
 	// HasMetNoRelay says that the sender is a tablet that has seen no relay serve its dataset. Only a relay is told.
 	HasMetNoRelay bool
+	// ExpectedBytes, unless it is 0, is how much the sender expects this connection to carry before it is cut.
+	ExpectedBytes uint64
 }
 
 func (m *Hello) listFields() []field {
@@ -61,6 +63,7 @@ func (m *Hello) listFields() []field {
 		{7, "capabilities", makeList(&m.Capabilities, maxCapabilities, makeUint[Capability])},
 		{8, "incarnation", makeUint(&m.IncarnationID)},
 		{10, "upload-only", makeBool(&m.IsUploadOnly)},
+		{11, "expected-bytes", makeUint(&m.ExpectedBytes)},
 		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
 	}
 }

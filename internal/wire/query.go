@@ -42,6 +42,9 @@ type Query struct {
 	HopLimit uint64
 	// Origin is the name of the relay that has asked PredicateOnRelay, if it was a relay.
 	Origin string
+	// IsStanding, for PredicateReadable, delays the answer until it differs from the last one, the
+	// receiver can send one of Refs or a state that has it, or the receiver gets another such query.
+	IsStanding bool
 }
 
 func (m *Query) listFields() []field {
@@ -51,6 +54,7 @@ func (m *Query) listFields() []field {
 		{3, "refs", makeRefs(&m.Refs, MaxQueryCount)},
 		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
 		{7, "origin", makeText(&m.Origin)},
+		{8, "standing", makeBool(&m.IsStanding)},
 	}
 }
 
