@@ -40,7 +40,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	var err error
 	// A fleet that is restored as a whole has no peer left to learn them from.
 	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
-		err = backup.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...))
+		err = errors.Join(backup.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...)),
+			backup.Attach(revocation.SignerFileName, []byte(n.credentials.FleetID())))
 	}
 	if err == nil {
 		err = backup.WriteArchive(cancellableWriter{ctx, n.closing, output})

@@ -285,12 +285,12 @@ func deriveNoRelayHealth(status Status, peers peerSummary, now time.Time) Health
 }
 
 func deriveRevokedHealth(status Status) Health {
-	const message = "the fleet has revoked this device, so its peers refuse it"
-	unsentCount := max(status.UnreplicatedBlocks, status.UnconfirmedBlocks)
-	if unsentCount == 0 {
-		return Health{HealthRevoked, SeverityError, message, "Wipe its data. To use it again, enrol it under a new name."}
+	// No peer answers a revoked device, so it cannot learn whether the fleet has the writes that it holds for other devices.
+	content := "writes of other devices"
+	if unsentCount := max(status.UnreplicatedBlocks, status.UnconfirmedBlocks); unsentCount > 0 {
+		content = formatCount(unsentCount, "write") + ", and of " + content
 	}
-	return Health{HealthRevoked, SeverityError, message + "; it may have the only copy of " + formatCount(unsentCount, "write"),
+	return Health{HealthRevoked, SeverityError, "the fleet has revoked this device, so its peers refuse it; it may have the only copy of " + content,
 		"Keep its data directory. Enrol it under a new name and restart it with the same directory, which uploads those writes, or save them with dagkv export."}
 }
 

@@ -11,18 +11,28 @@ import (
 // PageBytes is the alignment of an uncached read, and the range that one bad sector makes unreadable in a file of Disk.
 const PageBytes = 4096
 
-// ProbeFile reads the first page of the file at path, on Linux from the device and not from the page cache.
+// ProbeFile reads the first page of the file at path, or else its last whole one, from the device and not from the page cache.
 func ProbeFile(fileSystem vfs.FS, path string) error {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		bypassPageCache(descriptor)
+	readPage := func(offset int64) (err error) {
+		if page := makeAlignedPage(); file.Fd() == vfs.InvalidFd {
+			_, err = file.ReadAt(page, offset)
+		} else {
+			err = readUncached(file, path, page, offset)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
 	}
-	if _, err = file.ReadAt(makeAlignedPage(), 0); errors.Is(err, io.EOF) {
-		return nil
+	if err = readPage(0); IsUnreadable(err) {
+		if info, statError := file.Stat(); statError == nil && info.Size() >= 2*PageBytes {
+			return readPage((info.Size()/PageBytes - 1) * PageBytes)
+		}
 	}
 	return err
 }

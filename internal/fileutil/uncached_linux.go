@@ -1,12 +1,17 @@
 package fileutil
 
-import "golang.org/x/sys/unix"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
-// bypassPageCache is best effort. Without O_DIRECT, as on FUSE, it evicts the first page of the file.
-func bypassPageCache(descriptor uintptr) {
-	if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); err != nil {
-		_ = unix.Fadvise(int(descriptor), 0, PageBytes, unix.FADV_DONTNEED)
+// readUncached evicts the page first if the file system lacks O_DIRECT, as FUSE does.
+func readUncached(file vfs.File, _ string, page []byte, offset int64) error {
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		_ = unix.Fadvise(int(file.Fd()), offset, PageBytes, unix.FADV_DONTNEED)
 	}
+	_, err := file.ReadAt(page, offset)
+	return err
 }
 
 func evictCleanPages(descriptor uintptr) bool {

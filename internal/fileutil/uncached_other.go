@@ -4,9 +4,6 @@ package fileutil
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// bypassPageCache does nothing: other systems serve the cached pages of an open file whatever its flags.
-func bypassPageCache(uintptr) {}
-
 // addDirectRetry returns its arguments: only Linux has the retry.
 func addDirectRetry(file vfs.File, err error) (vfs.File, error) { return file, err }
 

@@ -17,6 +17,8 @@ type Peer struct {
 type Confirmation struct {
 	Peer
 	Number uint64
+	// IsDependent says that Peer has counted a clone's blocks in place of some that another peer had confirmed. It ends with any such confirmation.
+	IsDependent bool
 }
 
 // Count is a peer's last merged block of a writer. Check is the first four bytes of its hash.
@@ -35,7 +37,7 @@ type Progress struct {
 	LastNumber uint64
 	// PeerNumber is the highest confirmation, and RelayNumber the highest of a relay.
 	PeerNumber, RelayNumber uint64
-	// Revision changes when the same counts may prove more: after MarkCarried and Restore.
+	// Revision changes when the same counts may prove more: after MarkCarried and Restore, and when a dependent confirmation ends.
 	Revision uint64
 	// RemovedNumber is the highest one that has left the journal after its confirmation.
 	RemovedNumber uint64
@@ -104,7 +106,7 @@ func (p Peer) getKey() string {
 	return p.Name
 }
 
-// getAnchor returns the number up to which a count of peer needs no hash: it has proved those blocks, or the journal no longer keeps them for it.
+// getAnchor returns the number from whose run on peer is asked for counts: it has proved the earlier blocks, or the journal no longer keeps them for it.
 // It needs mutex.
 func (j *Journal) getAnchor(peer Peer) uint64 {
 	progress := j.GetProgress()
@@ -132,55 +134,83 @@ func (j *Journal) Confirm(peer Peer, counts []Count) (unverifiable Span, err err
 	j.confirmationMutex.Lock()
 	defer j.confirmationMutex.Unlock()
 	j.mutex.Lock()
-	anchor, removedEnd := j.getAnchor(peer), j.removedEnd
-	runs := slices.Clone(j.runs[max(0, j.findRunOfNumber(anchor)):])
-	j.mutex.Unlock()
-	var number uint64
-	for index, run := range runs {
-		countIndex := slices.IndexFunc(counts, func(count Count) bool { return count.Last.Writer == run.GetWriter() })
-		if countIndex < 0 && index == 0 {
-			return Span{}, nil
-		}
-		var count Count
-		if countIndex >= 0 {
-			count = counts[countIndex]
-		}
-		counted := min(run.Base+count.Last.Sequence, run.GetEnd())
-		if count.Last.Sequence > 0 && run.Base < anchor {
-			number = min(counted, anchor)
-		}
-		if run.CarriedEnd > 0 {
-			continue
-		}
-		if count.Last.Sequence == 0 {
-			break
-		}
-		if counted > anchor {
-			ref, err := j.FindRef(counted)
-			if err != nil {
-				return Span{}, err
-			}
-			hasID := ref.ID != block.ID{}
-			if !hasID && counted > removedEnd {
-				break // The block is destroyed, and a later count may name one that is not.
-			}
-			if hasID && MakeCount(ref) != count {
-				unverifiable = Span{run.GetWriter(), max(j.GetProgress().RelayNumber, run.Base) - run.Base + 1, run.Last.Dot.Sequence}
-				break
-			}
-		}
-		if number = counted; counted < run.GetEnd() {
-			break
+	unnamed := Peer{IsRelay: peer.IsRelay}
+	proof := countProof{journal: j, anchor: j.getAnchor(peer), removedEnd: j.removedEnd, previous: j.confirmations[peer.getKey()]}
+	proof.previous.Number = max(proof.previous.Number, j.confirmations[unnamed.getKey()].Number)
+	for key, other := range j.confirmations {
+		if key != peer.getKey() && !other.IsDependent {
+			proof.otherNumber = max(proof.otherNumber, min(other.Number, proof.anchor))
 		}
 	}
-	unnamed := Peer{IsRelay: peer.IsRelay}
-	return unverifiable, j.changeConfirmations(func(next map[string]Confirmation) {
+	runs := slices.Clone(j.runs[max(0, j.findRunOfNumber(proof.anchor)):])
+	j.mutex.Unlock()
+	proof.result = Confirmation{Peer: peer, IsDependent: proof.previous.IsDependent}
+	for index, isWhole := 0, true; index < len(runs) && isWhole; index++ {
+		var count Count
+		if countIndex := slices.IndexFunc(counts, func(count Count) bool { return count.Last.Writer == runs[index].GetWriter() }); countIndex >= 0 {
+			count = counts[countIndex]
+		} else if index == 0 {
+			return Span{}, nil
+		}
+		if isWhole, err = proof.addRun(runs[index], count); err != nil {
+			return Span{}, err
+		}
+	}
+	return proof.unverifiable, j.changeConfirmations(func(next map[string]Confirmation) {
 		// The holder of an unnamed confirmation may be this peer.
 		delete(next, unnamed.getKey())
-		if next[peer.getKey()] = (Confirmation{peer, number}); number == 0 {
+		if next[peer.getKey()] = proof.result; proof.result.Number == 0 {
 			delete(next, peer.getKey())
 		}
 	})
+}
+
+// countProof derives a confirmation from the counts of one peer.
+type countProof struct {
+	journal            *Journal
+	anchor, removedEnd uint64
+	previous           Confirmation
+	// otherNumber is the highest confirmation of another peer that is not dependent, up to anchor.
+	otherNumber uint64
+
+	result       Confirmation
+	unverifiable Span
+}
+
+// addRun extends the result by the blocks of run that count proves, and reports whether the next run may extend it further.
+func (p *countProof) addRun(run Run, count Count) (isWhole bool, err error) {
+	if count.Last.Sequence == 0 {
+		return run.CarriedEnd > 0, nil
+	}
+	counted := min(run.Base+count.Last.Sequence, run.GetEnd())
+	// proved is the part that needs no hash, since the peer has shown one before.
+	proved := max(run.Base, min(counted, p.previous.Number))
+	if run.Base < p.anchor {
+		p.result.Number = proved
+	}
+	if run.CarriedEnd > 0 {
+		return true, nil
+	}
+	ref, err := p.journal.FindRef(counted)
+	if err != nil {
+		return false, err
+	}
+	switch hasID := ref.ID != (block.ID{}); {
+	case !hasID && (counted < run.GetEnd() || counted > p.removedEnd):
+		return false, nil // A later count names a block whose hash is known.
+	case !hasID || MakeCount(ref) == count: // An earlier store format may lack the ID of a confirmed run.
+	case counted == proved && run.Base+count.Last.Sequence > proved: // A clone's later blocks have raised the count.
+	case counted <= p.otherNumber:
+		p.result.IsDependent = true
+	default:
+		if p.previous.IsDependent || run.Base+count.Last.Sequence <= p.previous.Number {
+			proved, p.result.Number = run.Base, min(p.result.Number, run.Base)
+		}
+		p.unverifiable = Span{run.GetWriter(), proved - run.Base + 1, run.Last.Dot.Sequence}
+		return false, nil
+	}
+	p.result.Number = counted
+	return counted == run.GetEnd(), nil
 }
 
 // RemoveHolders deletes the confirmations of the peers for which isRevoked holds. It also retries a save that has failed.

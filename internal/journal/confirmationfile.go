@@ -19,6 +19,19 @@ const (
 	savedHoldersPerRole = 4
 )
 
+// The flags of a saved confirmation.
+const flagRelay, flagDependent = 1, 2
+
+func (c Confirmation) getFlags() (flags uint64) {
+	if c.IsRelay {
+		flags |= flagRelay
+	}
+	if c.IsDependent {
+		flags |= flagDependent
+	}
+	return flags
+}
+
 // confirmationFile has the holders with the dots of their last blocks, which stay valid if the journal's record is lost.
 type confirmationFile struct {
 	*control.File
@@ -40,7 +53,8 @@ func (j *Journal) loadConfirmations() (err error) {
 		return err
 	}
 	for reader := codec.NewReader(j.confirmationFile.Get()); reader.Len() > 0; {
-		confirmed := Confirmation{Peer{string(reader.Bytes()), reader.Bool()}, j.findNumber(block.ReadDot(reader))}
+		name, flags := string(reader.Bytes()), reader.Uint()
+		confirmed := Confirmation{Peer{name, flags&flagRelay != 0}, j.findNumber(block.ReadDot(reader)), flags&flagDependent != 0}
 		if reader.Err() != nil {
 			return fmt.Errorf("read control file %s: %w", confirmationsName, reader.Err())
 		}
@@ -61,7 +75,7 @@ func (j *Journal) encodeHolders(confirmations map[string]Confirmation) (content 
 	}) {
 		run := j.runs[j.findRunOfNumber(confirmed.Number)]
 		if savedCounts[confirmed.IsRelay]++; savedCounts[confirmed.IsRelay] <= savedHoldersPerRole && confirmed.Number > run.Base {
-			content = codec.AppendBool(codec.AppendBytes(content, []byte(confirmed.Name)), confirmed.IsRelay)
+			content = codec.AppendUints(codec.AppendBytes(content, []byte(confirmed.Name)), confirmed.getFlags())
 			content = block.Dot{Writer: run.GetWriter(), Sequence: confirmed.Number - run.Base}.Append(content)
 		}
 	}
@@ -84,10 +98,18 @@ func (j *Journal) changeConfirmations(change func(next map[string]Confirmation))
 	if change(next); maps.Equal(previous, next) && !file.hasVoidEntry {
 		return nil
 	}
+	var hasLostProof bool
 	for key, confirmed := range previous {
-		file.hasVoidEntry = file.hasVoidEntry || next[key].Number < confirmed.Number || confirmed.IsRelay && !next[key].IsRelay
+		isLowered := next[key].Number < confirmed.Number || confirmed.IsRelay && !next[key].IsRelay || !confirmed.IsDependent && next[key].IsDependent
+		file.hasVoidEntry, hasLostProof = file.hasVoidEntry || isLowered, hasLostProof || isLowered && !confirmed.IsDependent
 	}
 	j.mutex.Lock()
+	for key, confirmed := range previous {
+		if hasLostProof && confirmed.IsDependent {
+			delete(next, key)
+			j.revision++
+		}
+	}
 	content := j.encodeHolders(next)
 	j.mutex.Unlock()
 	if !file.hasVoidEntry {

@@ -85,6 +85,7 @@ func (j *Journal) loadSegments() error {
 	for _, listed := range j.segments {
 		j.lastSegmentID = max(j.lastSegmentID, listed.id)
 	}
+	j.lastSegmentID = slices.Max(append([]uint64{j.lastSegmentID}, j.heldIDs...))
 	names, err := j.fileSystem.List(j.directory)
 	if fileutil.IsUnreadable(err) {
 		return nil

@@ -65,12 +65,13 @@ func (c *chain) buildPack(t *testing.T, writer block.Writer, blockCount, valueBy
 	return built
 }
 
-func (c *chain) write(t *testing.T, j *Journal, writer block.Writer, blockCount, valueBytes int) {
+func (c *chain) write(t *testing.T, j *Journal, writer block.Writer, blockCount, valueBytes int) *pack.Pack {
 	t.Helper()
 	p := c.buildPack(t, writer, blockCount, valueBytes)
 	requireNoError(t, j.Reserve(p, spareBytes))
 	j.Add(p)
 	requireNoError(t, j.Sync())
+	return p
 }
 
 // listCounts returns what a peer with the first number blocks answers to ListWriters.
@@ -369,11 +370,12 @@ func TestCountsFollowTheLatestConfirmations(t *testing.T) {
 			random, memory := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
 			j, writer, peers, held := openJournal(t, memory), block.Writer(1), []Peer{relay, otherRelay, tablet}, make(map[Peer]int)
 			var c chain
+			var packs []*pack.Pack
 			for range 150 {
 				peer := peers[random.IntN(len(peers))]
 				switch action := random.IntN(10); {
 				case action < 4:
-					c.write(t, j, writer, 1+random.IntN(3), 10)
+					packs = append(packs, c.write(t, j, writer, 1+random.IntN(3), 10))
 				case action < 6:
 					j, writer = openJournal(t, memory), writer+1
 				case action < 8:
@@ -383,9 +385,13 @@ func TestCountsFollowTheLatestConfirmations(t *testing.T) {
 				case random.IntN(3) == 0:
 					held[peer] = 0
 				}
-				for range 2 {
+				for range 3 {
 					for _, peer := range peers {
 						c.confirm(t, j, peer, held[peer])
+					}
+					// A count needs a hash, so a store returns the blocks that are unconfirmed again.
+					for _, span := range j.ListMissing(j.GetProgress().RelayNumber) {
+						requireNoError(t, j.Restore(slices.DeleteFunc(slices.Clone(packs), func(p *pack.Pack) bool { return !span.Contains(getLastRef(p).Dot) })))
 					}
 				}
 				// A peer that is behind every kept run counts as having no block.
@@ -432,6 +438,20 @@ func TestCountOfACloneConfirmsNothingUntilTheCarriersAreConfirmed(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestCountOfARemovedBlockConfirmsNothingNew(t *testing.T) {
+	j := openJournal(t, vfs.NewMem())
+	var c chain
+	c.write(t, j, 1, 5, 10)
+	c.confirm(t, j, relay, 5)
+	requireNoError(t, j.Erase(5))
+	j = openJournal(t, j.fileSystem)
+	c.confirm(t, j, otherRelay, 3)
+	requireNoError(t, j.RemoveHolders(func(name string) bool { return name == relay.Name }))
+	requireCounts(t, j, 5, 5)
+	c.confirm(t, j, otherRelay, 5)
+	requireCounts(t, j, 0, 0)
 }
 
 func TestLoweredConfirmationSurvivesADiskThatRefusesEveryWrite(t *testing.T) {

@@ -46,12 +46,17 @@ type record struct {
 	removedEnd uint64
 	segments   []*segment
 	loss       Loss
+	// heldIDs are the segments that were unreadable when a run was carried. No confirmation covers their unread blocks.
+	heldIDs []uint64
 }
 
 func (r *record) encode() []byte {
 	content := codec.AppendUints(nil, r.loss.LostCount, r.loss.ReissuedCount, r.removedEnd, uint64(len(r.runs)))
 	for _, run := range r.runs {
 		content = codec.AppendUints(run.Last.Dot.Append(append(content, run.Last.ID[:]...)), run.Base, run.CarriedEnd)
+	}
+	for _, id := range r.heldIDs {
+		content = codec.AppendUints(content, 0, id) // No segment has the ID 0.
 	}
 	for _, listed := range r.segments {
 		if listed.isOpen || listed.needsRewrite {
@@ -79,6 +84,10 @@ func decodeRecord(content []byte) (r record, err error) {
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		listed := &segment{id: reader.Uint()}
+		if listed.id == 0 {
+			r.heldIDs = append(r.heldIDs, reader.Uint())
+			continue
+		}
 		for range reader.Count(reader.Len()) {
 			listed.spans = append(listed.spans, Span{block.Writer(reader.Uint()), reader.Uint(), reader.Uint()})
 		}
@@ -212,7 +221,7 @@ func (j *Journal) MarkCarried(writer block.Writer) error {
 			j.revision++
 		}
 	}
-	err := j.changeRecord(func() { index = j.findRun(writer); set(j.getLastNumber()) }, func() { set(previous) })
+	err := j.changeRecord(func() { index = j.findRun(writer); set(j.getLastNumber()); j.holdUnreadableSegments() }, func() { set(previous) })
 	if run, found := j.FindRun(writer); err == nil && found && run.CarriedEnd == 0 {
 		return fmt.Errorf("no block follows the run of writer %x", uint64(writer))
 	}

@@ -14,7 +14,7 @@ import (
 // keptRunCount is how many removed runs the record keeps. A peer that is restored to an earlier one counts as having no block.
 const keptRunCount = 64
 
-// Trim removes the closed segments that have no block above the number end. A peer has confirmed those blocks.
+// Trim removes the closed segments that have no block above the number end, and are not held. A peer has confirmed those blocks.
 func (j *Journal) Trim(end uint64) error { return j.trim(end, false) }
 
 // Erase is Trim, and also removes the blocks up to end from the open segment, and from one that has later blocks too.
@@ -28,7 +28,7 @@ func (j *Journal) Erase(end uint64) error {
 		return j.FindNumber(block.Dot{Writer: writer, Sequence: sequence}) <= end
 	}
 	for _, stored := range j.segments {
-		if !stored.isUnreadable && !slices.ContainsFunc(stored.spans, func(span Span) bool { return isErased(span.Writer, span.First) }) {
+		if j.isHeld(stored) || !stored.isUnreadable && !slices.ContainsFunc(stored.spans, func(span Span) bool { return isErased(span.Writer, span.First) }) {
 			continue
 		}
 		if stored.isOpen {
@@ -82,7 +82,8 @@ func (j *Journal) trim(end uint64, includesOpen bool) error {
 	}
 	j.mutex.Lock()
 	j.segments = slices.DeleteFunc(j.segments, func(stored *segment) bool { return slices.Contains(removable, stored) })
-	if err == nil {
+	// A start would take the blocks of a held segment without a run for new ones.
+	if err == nil && len(j.heldIDs) == 0 {
 		j.runs = slices.Delete(j.runs, 0, max(0, j.findRunOfNumber(min(end, j.removedEnd))-keptRunCount))
 	}
 	j.mutex.Unlock()
@@ -105,7 +106,7 @@ func (j *Journal) listRemovable(end uint64, includesOpen bool) (removable []*seg
 		if stored.isUnreadable {
 			last = j.getLastNumber() // Its unreadable part may have any block.
 		}
-		if last <= end && (!stored.isOpen || includesOpen && len(stored.spans) > 0 && len(j.pending) == 0) {
+		if last <= end && !j.isHeld(stored) && (!stored.isOpen || includesOpen && len(stored.spans) > 0 && len(j.pending) == 0) {
 			removable, removedEnd = append(removable, stored), max(removedEnd, last)
 		}
 	}

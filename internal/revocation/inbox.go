@@ -18,9 +18,10 @@ import (
 const (
 	// BackupFileName has all revocations as PEM. Store formats 1 to 3 use this name too.
 	BackupFileName = "revocations.pem"
-	// The other files of store format 3 are a second copy, the fingerprint of the CA of both, and the revocations of earlier CAs.
+	// SignerFileName has the fingerprint of their CA, which tells damaged entries from those of another CA. Store formats 1 and 2 lack it.
+	SignerFileName = "signer"
+	// The other files of store format 3 are a second copy, and the revocations of earlier CAs.
 	copyFileName    = "revocations.copy.pem"
-	signerFileName  = "signer"
 	foreignFileName = "foreign-revocations.pem"
 	// markerPrefix and a revocation in base64url name an empty file, which a disk takes that has no block for the control file.
 	markerPrefix = "unsaved-"
@@ -52,7 +53,7 @@ func (s *Store) readInbox() (files []inboxFile, err error) {
 			if text, isMarker := strings.CutPrefix(name, markerPrefix); isMarker {
 				raw, _ := base64.RawURLEncoding.DecodeString(text) // The signature check rejects a partial result.
 				file.content = identity.EncodeRevocations(identity.Revocation{Raw: raw})
-			} else if name == signerFileName || strings.Contains(name, "revocations") {
+			} else if name == SignerFileName || strings.Contains(name, "revocations") {
 				file.content, err = fileutil.ReadFile(s.config.FS, file.path)
 				if file.isUnreadable = err != nil; file.isUnreadable && index == 0 && !fileutil.IsUnreadable(err) {
 					return nil, err
@@ -78,7 +79,7 @@ func (s *Store) loadInbox(isOnlySource bool) (damagedPaths []string, err error) 
 		if !file.isUnreadable {
 			s.inboxPaths = append(s.inboxPaths, file.path)
 		}
-		hasOwnSigner = hasOwnSigner || file.name == signerFileName && string(file.content) == s.config.Credentials.FleetID()
+		hasOwnSigner = hasOwnSigner || file.name == SignerFileName && string(file.content) == s.config.Credentials.FleetID()
 		isCopy := file.name == BackupFileName || file.name == copyFileName
 		if isCopy {
 			copies = append(copies, file)
@@ -157,7 +158,9 @@ func (s *Store) loadCopies(copies []inboxFile, hasOwnSigner bool, repairer entry
 				unanimous = append(unanimous, []byte(raw))
 			}
 		}
-		s.addForeign(foreign)
+		if s.addForeign(foreign); isForeign && len(foreign) > 0 {
+			s.config.Logger.Warn("no saved revocation has a valid signature; unless the fleet has a new CA they are damaged, so repeat dagkv fleet revoke", "count", len(foreign))
+		}
 		s.addPreviousNames(unanimous)
 	}
 	return hasCompleteCopy(), nil

@@ -210,7 +210,7 @@ func TestUpgradeReadsEveryFileOfStoreFormat3(t *testing.T) {
 	saved := n.revokeNames("saved")
 	n.writeFile("/network/"+BackupFileName, saved[:50])
 	n.writeFile("/network/"+copyFileName, saved)
-	n.writeFile("/network/"+signerFileName, []byte(n.config.Credentials.FleetID()))
+	n.writeFile("/network/"+SignerFileName, []byte(n.config.Credentials.FleetID()))
 	n.writeFile("/network/reserved-revocations.pem", append(n.revokeNames("reserved"), bytes.Repeat([]byte{'\n'}, 1000)...))
 	n.writeFile("/network/unreadable-revocations-0.pem", n.revokeNames("unreadable"))
 	n.writeFile("/replaced/"+BackupFileName, n.revokeNames("replaced"))
@@ -265,6 +265,6 @@ func TestUpgradeOfARelayRefusesDestroyedRevocations(t *testing.T) {
 		n.requireRefusal()
 	}
 	n.writeFile("/network/"+BackupFileName, damaged)
-	n.writeFile("/network/"+signerFileName, []byte(n.config.Credentials.FleetID()))
+	n.writeFile("/network/"+SignerFileName, []byte(n.config.Credentials.FleetID()))
 	n.requireRefusal()
 }

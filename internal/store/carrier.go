@@ -119,7 +119,8 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 	return outcome, live, err
 }
 
-// hasOtherContent reports whether operation index of carrier differs from its version in pending or live. The carrier replaces an unreadable value.
+// hasOtherContent reports whether operation index of carrier differs from its version in pending or live. The carrier replaces an unreadable value,
+// and a delete whose author was unreadable in a retired index.
 func (s *Store) hasOtherContent(carrier *block.Block, index int, live []Entry, pending pendingVersions) bool {
 	operation, version := &carrier.Operations[index], carrier.GetVersion(index, nil)
 	known, isPending := pending[carriedVersion{string(operation.Key), version}]
@@ -131,7 +132,8 @@ func (s *Store) hasOtherContent(carrier *block.Block, index int, live []Entry, p
 		}
 		known = pendingVersion{content.Author, &block.Operation{Value: content.Value, Deleted: entry.Deleted}}
 	}
-	return known.operation.Deleted != operation.Deleted || !bytes.Equal(known.operation.Value, operation.Value) || !bytes.Equal(known.author, carrier.Author)
+	return known.operation.Deleted != operation.Deleted || !bytes.Equal(known.operation.Value, operation.Value) ||
+		!bytes.Equal(known.author, carrier.Author) && (len(known.author) > 0 || !operation.Deleted)
 }
 
 // changesState reports whether a merge of carrier would add or remove a version. The caller holds commitMutex.
@@ -139,7 +141,7 @@ func (s *Store) changesState(carrier *block.Block) (bool, error) {
 	for i, operation := range carrier.Operations {
 		outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil)
 		isSuperseded := func(entry Entry) bool { return slices.Contains(operation.Supersedes, entry.Version) }
-		if err != nil || outcome == state.OutcomeAdded || slices.ContainsFunc(live, isSuperseded) {
+		if err != nil || outcome == state.OutcomeAdded || slices.ContainsFunc(live, isSuperseded) || s.wouldAddAuthor(operation.Key, carrier.GetVersion(i, nil), carrier.Author, live) {
 			return err == nil, err
 		}
 	}

@@ -66,8 +66,11 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 // RetryErasure repeats the removals that have failed. It reports whether no file remains that Erase should have removed.
 func (s *Store) RetryErasure() (isComplete bool) {
 	s.eraseOtherFiles()
-	return s.index.RetryRemovals() && !s.isErasureIncomplete.Load() && s.retired.IsEmpty()
+	return s.index.RetryRemovals() && !s.isErasureIncomplete.Load() && !s.HasRetiredFiles()
 }
+
+// ResumeErasure makes RetryErasure repeat the removals that have failed in an earlier run.
+func (s *Store) ResumeErasure() { s.isErasureIncomplete.Store(true) }
 
 // eraseOtherFiles erases what is outside the store, if that is due.
 func (s *Store) eraseOtherFiles() {
@@ -102,6 +105,9 @@ func (s *Store) removeStoredCopies(progress *Erasure) (more bool, err error) {
 	}
 	if more, err := s.cleanPruned(); more || err != nil {
 		return more, err
+	}
+	if err := s.trimStagedCopies(); err != nil {
+		return false, err
 	}
 	end, err := s.findRemovableEnd(true)
 	if err != nil {

@@ -141,10 +141,10 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 	if toStage != nil {
 		externalStates := mergelog.SelectExternals(p, toStage, classes.states)
 		if change.Stage(toStage, func(i int) bool { return externalStates[i] == stateAbsent }, now) {
-			result.Staged = toStage.Len()
+			result.Staged, err = toStage.Len(), s.copyOwnStaged(toStage)
 		}
 	}
-	return result, nil
+	return result, err
 }
 
 func (s *Store) classify(p *pack.Pack) (*classification, error) {

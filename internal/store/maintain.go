@@ -73,6 +73,9 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		if swept, err = s.sweepStaging(); !swept && err == nil {
 			swept, err = s.removeObsoleteFill()
 		}
+		if !swept && err == nil {
+			err = s.removeStagedCopies()
+		}
 		return err
 	})
 	err = errors.Join(err, s.maintainDamage(), s.index.Sync())

@@ -7,12 +7,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/retirement"
 )
 
@@ -38,6 +41,10 @@ type ownBlocks struct {
 	refillMutex      sync.Mutex
 	unreadable       []journal.Span
 	hasRemovedCopies bool
+	// lacksStagedCopies says that layout.OwnStagedDirectoryName is known to be absent. Store.commitMutex guards it.
+	lacksStagedCopies bool
+	// heldRereads spaces the reads of held segments. Store.carryMutex guards it.
+	heldRereads recovery.RereadSchedule
 }
 
 // unmergedRun is a run whose last block is not known to be merged.
@@ -68,7 +75,7 @@ func (s *Store) completeJournal() {
 		s.journal.Extend(last)
 	}
 	// The log is synced first, so it has lost a part that was visible, which may have had the blocks of other devices too.
-	hasLostEnd, err := s.HasUnmergedWrites()
+	hasLostEnd, err := s.hasLostEnd()
 	if hasLostEnd && !s.IsRebuilt() && s.retired.IsEmpty() {
 		s.rebuild.isUnacknowledged.Store(true)
 		err = s.PutSettings(Setting{Name: salvagedSetting, Value: []byte{1}})
@@ -83,6 +90,17 @@ func (s *Store) completeJournal() {
 	if s.publishReplication(); err != nil {
 		s.options.Logger.Warn("cannot complete the log and the journal from each other yet", "error", err)
 	}
+}
+
+// hasLostEnd is HasUnmergedWrites for the blocks that follow the last AcknowledgeRebuild, which has accounted for the earlier ones.
+func (s *Store) hasLostEnd() (bool, error) {
+	unmerged, err := s.listUnmergedRuns(false)
+	if len(unmerged) == 0 {
+		return false, err
+	}
+	acknowledged, _ := s.GetSetting(acknowledgedSetting) // Without it, the loss is reported again.
+	number := codec.NewReader(acknowledged).Uint()
+	return slices.ContainsFunc(unmerged, func(run unmergedRun) bool { return s.needsCarriers(run) && run.GetEnd() > number }), nil
 }
 
 // listUnmergedRuns also updates Replication.UnmergedCount. It includes the carried runs with includesCarried.
@@ -247,6 +265,33 @@ func (s *Store) CarryJournal() error {
 		}
 	}
 	return s.markCarried(generation, writers...)
+}
+
+// carryHeldSegments carries the blocks that CarryJournal could not read, once a read that is due at now succeeds.
+// It repeats even those that have merged meanwhile, since their run counts as confirmed.
+func (s *Store) carryHeldSegments(now time.Time) error {
+	s.carryMutex.Lock()
+	defer s.carryMutex.Unlock()
+	if !s.journal.HasHeldSegments() || !s.own.heldRereads.IsDue(now) {
+		return nil
+	}
+	return s.journal.ReleaseHeldSegments(func(packs []*pack.Pack) error {
+		return s.commitDurably(func() error {
+			for _, p := range packs {
+				if err := errors.Join(p.DecodeLinks(), p.DecodeKeys(), s.requireSpace(localCopyCount*int64(len(p.Payload)), SpaceCritical)); err != nil {
+					return err
+				}
+				carriers, err := p.ListCarriers(func(int) bool { return true })
+				if err == nil {
+					err = s.commitAboveHeads(carriers...)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
 }
 
 // carrySpan passes carriers for the stored blocks of span to commit, which runs under commitMutex.

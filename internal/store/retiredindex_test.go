@@ -9,11 +9,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 const retainedIndexPath = "/data/index"
@@ -337,4 +339,37 @@ func TestRemoteBlocksAboveARetainedIndexAreCarried(t *testing.T) {
 	requireNoError(t, errors.Join(f.store.Sync(), f.store.tryCarry()))
 	f.store.reopen()
 	f.store.requireCarried(f.history, blockSet{remote.hash: true, own.hash: true})
+}
+
+func TestAuthorOfACarriedDeleteReturnsWithTheReadsOfItsTable(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s, author := f.store, fmt.Sprintf("%x", f.drawValue(12))
+	requireNoError(t, s.Write(&Write{Author: author, Now: testTime, Operations: []Operation{{Key: []byte("deleted"), Deleted: true}}}))
+	s.confirmBelow(s.View().End, true)
+	requireNoError(t, errors.Join(s.journal.Erase(s.journal.GetProgress().RelayNumber), s.flushToIndex()))
+	s.pruneAll()
+	requireNoError(t, s.Checkpoint())
+	tables := f.listFilesWith([]byte(author), "/data/index")
+	disk.injectReadErrors(func(path string, _ int64) bool { return slices.Contains(tables, path) })
+	requireNoError(t, s.rebuildIndex())
+	s.deliver(f.history.blocks[:1], 1)
+	peer := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	for _, expected := range []string{"", author} {
+		s.carry()
+		for position := peer.View().End; position < s.View().End; position = peer.View().End {
+			source, err := s.ReadPack(position, mergelog.DecodeValues)
+			requireNoError(t, err)
+			_, err = peer.Ingest(source.Pack, nil, testTime)
+			requireNoError(t, errors.Join(err, peer.Sync()))
+		}
+		for _, replica := range []*testStore{s, peer} {
+			replica.requireVersionCount("deleted", 1)
+			live, _ := replica.FindVersions([]byte("deleted"))
+			if content, err := replica.ReadContent([]byte("deleted"), live[0]); string(content.Author) != expected || err != nil {
+				t.Fatalf("the delete has the author %q and the error %v, expected %q", content.Author, err, expected)
+			}
+		}
+		disk.intercept.Store(nil)
+	}
+	s.requireRetiredFiles(false)
 }

@@ -14,7 +14,8 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // stageAboveGap returns a store that has staged a random history without its first blocks, and the own writes among the staged blocks.
@@ -121,10 +122,36 @@ func TestIndexThatDoesNotOpenKeepsTheWritesOfADrop(t *testing.T) {
 	}
 }
 
-func TestKnownFaultDamagedPackLosesOwnStagedBlocks(t *testing.T) {
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
-	s.reopenWithDamagedTables()
-	knownfault.ExpectFailure(t, len(s.listExported()) == len(own), "the damage destroys staged blocks")
+func TestDamagedPackLosesNoOwnStagedBlock(t *testing.T) {
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	requireNoError(t, s.trimStagedCopies())
+	for range 2 {
+		s.reopenWithDamagedTables()
+		s.settle()
+		s.requireExported(own)
+	}
+	s.deliver(slices.DeleteFunc(slices.Clone(h.blocks), func(b *testBlock) bool { return own[b.hash] }), 20)
+	s.settle()
+	s.requireState(h.mergeBlocks(makeSet(h.blocks)))
+	if exists, err := s.storeDirectory.Contains(layout.OwnStagedDirectoryName); exists || err != nil {
+		t.Fatalf("the copies exist without a staged block: %t, %v", exists, err)
+	}
+}
+
+func TestErasureRemovesTheCopiesOfMergedBlocks(t *testing.T) {
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	unreachable := h.add(t, block.Block{Time: 2, Operations: []block.Operation{{Key: []byte("parent")}}}, h.blocks[0].hash)
+	staged := h.add(t, block.Block{Time: 3, Author: []byte("writer0"), Operations: []block.Operation{{Key: []byte("staged")}}}, unreachable.hash)
+	s.deliver([]*testBlock{staged}, 1)
+	s.deliver(h.blocks[:10], 10)
+	s.settle()
+	for _, expectedCount := range []int{len(own) + 1, 1} {
+		var count int
+		requireNoError(t, s.getStagedCopies().Visit(func(p *pack.Pack) error { count += p.Len(); return nil }))
+		if requireNoError(t, s.trimStagedCopies()); count != expectedCount {
+			t.Fatalf("the copies have %d blocks, expected %d", count, expectedCount)
+		}
+	}
 }
 
 // The packs are in the tables, in the log or in both.

@@ -46,7 +46,10 @@ func (s *Store) carryAndDropStaging() error {
 	if err != nil {
 		return err
 	}
-	return s.dropStaging()
+	if err = s.dropStaging(); err == nil {
+		_ = s.removeStagedCopies() // Maintenance retries it.
+	}
+	return err
 }
 
 // visitStagedCarriers passes the carriers of the staged blocks for which isOwnWrite holds.

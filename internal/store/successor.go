@@ -49,6 +49,9 @@ func (s *Store) openRetired(ctx context.Context) error {
 // Retired returns the retired stores.
 func (s *Store) Retired() *retirement.Set { return s.retired }
 
+// HasRetiredFiles reports whether a retired store or a held segment of the journal remains.
+func (s *Store) HasRetiredFiles() bool { return !s.retired.IsEmpty() || s.journal.HasHeldSegments() }
+
 // NeedsCarry reports whether the journal or a retired store may have a readable write that is not visible.
 func (s *Store) NeedsCarry() bool {
 	hasUnmerged, err := s.HasUnmergedWrites()
@@ -57,8 +60,8 @@ func (s *Store) NeedsCarry() bool {
 
 // CarryRetired follows a catch-up. It makes every readable write of the journal and of the retired stores visible, and reports the destroyed ones.
 func (s *Store) CarryRetired(ctx context.Context, now time.Time) error {
-	if !s.NeedsCarry() && s.retired.IsEmpty() {
-		return nil
+	if err := s.carryHeldSegments(now); err != nil || !s.NeedsCarry() && s.retired.IsEmpty() {
+		return err
 	}
 	// The staged blocks of this device are hidden too, and the originals of carried blocks would stay staged for ever.
 	if s.NeedsCarry() && s.View().StagedCount > 0 {
@@ -245,12 +248,14 @@ func (s *successor) commitCarriers(carriers []*block.Block) (carriedCount int, e
 	return carriedCount, err
 }
 
-// makeVersionCarrier returns nil if the store has the version. The carrier supersedes the live versions that the retired index names.
+// makeVersionCarrier returns nil if the store has the version, unless that is a delete that an earlier carry has read without its author.
+// The carrier supersedes the live versions that the retired index names.
 func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, error) {
 	s.LockPositions()
 	live, err := s.state.FindCommittedVersions(version.Key)
 	s.UnlockPositions()
-	if err != nil || slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version.Version }) {
+	isLive := slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version.Version })
+	if err != nil || isLive && (!version.Deleted || !s.wouldAddAuthor(version.Key, version.Version, version.Author, live)) {
 		return nil, err
 	}
 	// Without a dot, nothing tells a concurrent version from one whose name is forgotten, or whose key is purged.
@@ -265,6 +270,16 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 		}
 	}
 	return carrier, nil
+}
+
+// wouldAddAuthor reports whether author is known, and version is one of live and a delete without an author.
+func (s *Store) wouldAddAuthor(key []byte, version block.Version, author []byte, live []Entry) bool {
+	index := slices.IndexFunc(live, func(entry Entry) bool { return entry.Version == version })
+	if len(author) == 0 || index < 0 || !live[index].Deleted {
+		return false
+	}
+	content, err := s.state.ReadContent(key, live[index])
+	return err == nil && len(content.Author) == 0
 }
 
 func (s *successor) RecordLoss(carriedCount int) error {

@@ -265,3 +265,18 @@ func TestWriteWithoutAnAncestorReturnsOnceItsFilesAreReadable(t *testing.T) {
 	s.requireVersionCount("key2", 1)
 	s.requireRetiredFiles(false)
 }
+
+func TestBadFirstPagesAreNoReadOutage(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	for range 2 {
+		f.put(100)
+		f.store.reopen()
+	}
+	// Both copies of the record are in one bad file. The other files have a bad first page only.
+	disk.injectReadErrors(func(path string, offset int64) bool {
+		return offset < fileutil.PageBytes || path == "/data/log/0000000001.log"
+	})
+	if _, _, err := f.store.log.ReadUncached(1, mergelog.DecodeValues); err == nil || f.store.CountDamaged() == 0 {
+		t.Fatalf("ReadUncached = %v with %d damaged blocks, expected a record in a bad page", err, f.store.CountDamaged())
+	}
+}

@@ -3,6 +3,7 @@ package syncer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	unlimitedRetentionBytes = 1 << 60
 
 	boundarySetting = "log-boundaries"
+	// incompleteSetting has eraser.incompleteSince in Unix milliseconds, unless that is zero.
+	incompleteSetting = "erasure-incomplete-since"
 )
 
 var erasureRetryPolicy = backoff.Policy{Min: time.Second, Max: time.Minute}
@@ -63,6 +66,8 @@ type eraser struct {
 	removals *fileutil.RemovalFS
 	// incompleteSince is when the node first had a file that an erasure could not remove, or zero.
 	incompleteSince time.Time
+	// savedIncompleteSince is the time in incompleteSetting.
+	savedIncompleteSince time.Time
 }
 
 // getAbandonTimeout returns how long a part of a transfer stays on disk without progress.
@@ -103,14 +108,25 @@ func (r *Replica) maintainErasure(ctx context.Context, now time.Time) (more bool
 		overdueAt = e.boundaries[0].recordedAt.Add(age).Add(max(age/boundariesPerAge, erasureGracePeriod)).UnixNano()
 	}
 	if isRemoved := e.removals.RetryRemovals(); r.store.RetryErasure() && isRemoved {
-		e.incompleteSince = time.Time{}
+		r.setIncompleteSince(time.Time{})
 	} else {
-		e.incompleteSince = cmp.Or(e.incompleteSince, wallTime)
+		r.setIncompleteSince(cmp.Or(e.incompleteSince, wallTime))
 		deadline := e.incompleteSince.Add(erasureGracePeriod).UnixNano()
 		overdueAt = min(cmp.Or(overdueAt, deadline), deadline)
 	}
 	e.overdueAt.Store(overdueAt)
 	return more
+}
+
+// setIncompleteSince also saves since, so that a restart does not postpone the warning. The next call retries a failure.
+func (r *Replica) setIncompleteSince(since time.Time) {
+	e, setting := &r.eraser, store.Setting{Name: incompleteSetting}
+	if e.incompleteSince = since; !since.IsZero() {
+		setting.Value = codec.AppendUints(nil, uint64(since.UnixMilli()))
+	}
+	if !since.Equal(e.savedIncompleteSince) && r.store.PutSettings(setting) == nil {
+		e.savedIncompleteSince = since
+	}
 }
 
 // IsErasureOverdue reports whether the node stores values that Config.RetentionAge should have removed by now.
@@ -153,8 +169,14 @@ func (r *Replica) loadBoundaries() error {
 	e.boundaries, e.summary, e.lastBoundaryAt = nil, storedSummary{}, time.Time{}
 	e.isErased, e.progress, e.pruned = false, nil, store.Prefix{}
 	saved, err := r.store.GetSetting(boundarySetting)
-	if err != nil {
+	since, sinceError := r.store.GetSetting(incompleteSetting)
+	if err = errors.Join(err, sinceError); err != nil {
 		return err
+	}
+	if since != nil {
+		e.savedIncompleteSince = time.UnixMilli(int64(codec.NewReader(since).Uint()))
+		e.incompleteSince = e.savedIncompleteSince
+		r.store.ResumeErasure()
 	}
 	if reader := codec.NewReader(saved); reader.Uint() == timeline {
 		for reader.Len() > 0 && reader.Err() == nil {

@@ -93,7 +93,7 @@ func (r *Replica) joinDotlessHeads() error {
 // maintainRetired merges the journal and the retired stores during a catch-up, and carries the rest after it.
 func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool, err error) {
 	retired, needsCarry := r.store.Retired(), r.store.NeedsCarry()
-	if r.isRestoringWrites.Store(needsCarry); !needsCarry && retired.IsEmpty() {
+	if r.isRestoringWrites.Store(needsCarry); !needsCarry && !r.store.HasRetiredFiles() {
 		return false, nil
 	}
 	if more, err = retired.MergeNext(ctx, now); more {
@@ -123,7 +123,7 @@ func (r *Replica) hasCaughtUp() bool {
 		phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.offer.hasAnnouncement && s.hasMergedLatest(view) }))
 }
 
-// askAboutRetiredHeads asks each ready peer whether it has merged heads. It takes the mutex itself.
+// askAboutRetiredHeads asks each ready peer whether it has merged heads. A damaged peer may be unable to read them. It takes the mutex itself.
 func (r *Replica) askAboutRetiredHeads(now time.Time, heads []block.Ref) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -135,8 +135,10 @@ func (r *Replica) askAboutRetiredHeads(now time.Time, heads []block.Ref) {
 		for refs := range slices.Chunk(heads, wire.MaxQueryCount) {
 			if len(s.queries.open) < maxOpenQueries {
 				s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
-					r.store.Retired().ConfirmHeads(wire.SelectRefs(refs, answer.Bits))
-					r.requestMaintenance()
+					if !answer.NeedsBlocks {
+						r.store.Retired().ConfirmHeads(wire.SelectRefs(refs, answer.Bits))
+						r.requestMaintenance()
+					}
 				}))
 			}
 		}

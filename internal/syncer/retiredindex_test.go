@@ -1,10 +1,17 @@
 package syncer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
 )
 
 func TestRetiredIndexIsRemovedOnceItsValuesAreCarried(t *testing.T) {
@@ -63,4 +70,50 @@ func TestRebuildOnAFullDiskLeavesItsSpaceToTheCatchUp(t *testing.T) {
 	if versions := relay.listVersions("offline/0"); !slices.Equal(versions, expected) {
 		t.Errorf("the offline write has the versions %v, expected %v", versions, expected)
 	}
+}
+
+func TestDamagedPeerDoesNotConfirmARetiredStore(t *testing.T) {
+	t.Parallel()
+	for _, isDamaged := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		relay.write("pruned", 50)
+		tablet.copyLog(relay)
+		tablet.pruneLog()
+		if relay.pruneLog(); isDamaged {
+			relay.damageIndex()
+		}
+		disk := tablet.moveToSmallDisk()
+		tablet.skipsGenesis = true
+		tablet.restartWithRebuild()
+		disk.fill(smallReserveBytes / 16)
+		network.redialFor(5*retiredQueryInterval, tablet, relay)
+		if tablet.hasRetiredStore() != isDamaged {
+			t.Errorf("hasRetiredStore = %t with isDamaged = %t, expected equal values", tablet.hasRetiredStore(), isDamaged)
+		}
+	}
+}
+
+func TestRestartDoesNotPostponeTheWarningAboutAnUnreadableRetiredFile(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	relay.close()
+	requireNoError(t, errors.Join(relay.fs.MkdirAll("data/unreadable", 0o700), fileutil.WriteFile(relay.fs, "data/unreadable/0000000001.log", make([]byte, 100))))
+	relay.fs = errorfs.Wrap(relay.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, "data/unreadable/") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	deadline := network.now.Add(erasureGracePeriod + 10*time.Second)
+	for run := range 2 {
+		relay.open()
+		relay.setRetentionAge()
+		if network.maintainFor(2 * testRetentionAge); !relay.IsErasureOverdue(deadline) {
+			t.Errorf("IsErasureOverdue = false in run %d, expected true", run)
+		}
+		relay.close()
+	}
+	relay.open()
 }

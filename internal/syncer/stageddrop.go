@@ -51,7 +51,7 @@ func (s *Session) askAboutStagedTips(tips []block.Link, confirmedCount int) {
 	}
 	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
 		switch drop := &r.space.stagedDrop; {
-		case !answer.HoldsForAll() || !r.space.isFull || !drop.attempts.IsDue(now):
+		case !answer.HoldsForAll() || answer.NeedsBlocks || !r.space.isFull || !drop.attempts.IsDue(now):
 		case end < len(tips):
 			s.askAboutStagedTips(tips, end)
 		default:

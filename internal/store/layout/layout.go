@@ -29,6 +29,8 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
+	// OwnStagedDirectoryName holds a second copy of this device's staged writes.
+	OwnStagedDirectoryName = "own-staged"
 	// StoreDirectoryPrefix and a number name the directory of a store that has replaced a retired one.
 	StoreDirectoryPrefix = "store-"
 	// StagedCopyDirectoryName holds this device's staged blocks during a rebuild of the index.
@@ -52,7 +54,7 @@ const ReleasedFileName = "RELEASED"
 func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
-		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, JournalDirectoryName,
+		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, JournalDirectoryName, OwnStagedDirectoryName,
 	}
 }
 

@@ -30,17 +30,21 @@ func (r *retiredStore) visitOwnStaged(ctx context.Context, visit func(*pack.Pack
 	if r.isLeftover || r.hasUnlistedFiles && len(r.files) == 0 && len(r.indexes) == 0 {
 		return nil
 	}
-	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), func(p *pack.Pack) error {
+	visitOwn := func(p *pack.Pack) error {
 		own, err := p.Select(func(i int) bool { return r.set.successor.IsOwnWrite(&p.Blocks[i]) })
 		if own == nil || err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 		return visit(own)
-	})
+	}
+	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), visitOwn)
 	if recovery.IsBadSector(err) && (r.hasUnlistedFiles || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })) {
 		r.isIndexUnreadable, err = true, nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return staging.Copies{Directory: r.watchIndex(r.directory.GetChild(layout.OwnStagedDirectoryName))}.Visit(visitOwn)
 }
 
 // restoreStaged durably passes this device's staged blocks to the successor. Only a provisional one stages them, since a later one may have carried them.

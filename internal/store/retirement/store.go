@@ -100,8 +100,13 @@ func (r *retiredStore) listDirectory(directory layout.Directory) ([]string, erro
 
 func (r *retiredStore) isRemoved() bool { return len(r.entries) == 0 && !r.hasUnlistedFiles }
 
+// hasStagedCopies reports whether the second copy of the index's own staged blocks remains. It is removed with the index.
+func (r *retiredStore) hasStagedCopies() bool {
+	return slices.Contains(r.entries, layout.OwnStagedDirectoryName)
+}
+
 func (r *retiredStore) needsCarry() bool {
-	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+	return !r.isCarried && !r.isWhole && ((len(r.indexes) > 0 || r.hasStagedCopies()) && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
 }
 
 func (r *retiredStore) hasReadErrors() bool {
@@ -280,13 +285,18 @@ func (r *retiredStore) removeSafeFiles() (err error) {
 		return r.removeSafeLogFiles()
 	}
 	if r.isWhole || r.isIndexSafe {
+		if r.hasStagedCopies() {
+			if err = errors.Join(r.directory.GetChild(layout.OwnStagedDirectoryName).RemoveAll(), r.directory.Sync()); err == nil {
+				r.entries = slices.DeleteFunc(r.entries, func(name string) bool { return name == layout.OwnStagedDirectoryName })
+			}
+		}
 		r.indexes = slices.DeleteFunc(r.indexes, func(tables layout.Directory) bool {
 			removeError := errors.Join(tables.RemoveAll(), r.directory.Sync())
 			err = errors.Join(err, removeError)
 			return removeError == nil
 		})
 	}
-	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasUnlistedFiles {
+	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasStagedCopies() || r.hasUnlistedFiles {
 		return err
 	}
 	for _, name := range r.entries {
