@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/testkit/fleet/record"
 )
 
@@ -26,8 +27,7 @@ func (n *node) damageWrite(name string) error {
 	n.runner.mutex.Unlock()
 	n.isDamaged.Store(true)
 	n.kill()
-	paths, _ := filepath.Glob(filepath.Join(n.process.Config.DataDirectory, "log", "*"))
-	for _, path := range paths {
+	for _, path := range listStoreFiles(n.process.Config.DataDirectory, layout.LogDirectoryName) {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return err
@@ -45,21 +45,29 @@ func flipBit(path string, content []byte, offset int) error {
 	return errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600))
 }
 
-// corruptRandomFile flips one bit of a random file of the merge log or the index.
+// listStoreFiles returns the files in the subdirectory name of the current store and of each retired one.
+func listStoreFiles(dataDirectory, name string) []string {
+	first, _ := filepath.Glob(filepath.Join(dataDirectory, name, "*")) // Glob fails only for a malformed pattern.
+	later, _ := filepath.Glob(filepath.Join(dataDirectory, layout.StoreDirectoryPrefix+"*", name, "*"))
+	return append(first, later...)
+}
+
+// corruptRandomFile flips one bit of a random file of a merge log, an index or the journal. It fails if there is no such file.
 func corruptRandomFile(dataDirectory string) error {
-	logFiles, _ := filepath.Glob(filepath.Join(dataDirectory, "log", "*"))
-	indexFiles, _ := filepath.Glob(filepath.Join(dataDirectory, "index", "*"))
-	paths := [][]string{logFiles, indexFiles}[rand.IntN(2)]
-	for _, index := range rand.Perm(len(paths)) {
-		content, err := os.ReadFile(paths[index])
-		if err != nil {
-			return err
-		}
-		if len(content) > 0 {
-			return flipBit(paths[index], content, chooseOffset(len(content)))
+	names := []string{layout.LogDirectoryName, layout.LogDirectoryName, layout.IndexDirectoryName, layout.IndexDirectoryName, layout.JournalDirectoryName}
+	for _, nameIndex := range rand.Perm(len(names)) {
+		paths := listStoreFiles(dataDirectory, names[nameIndex])
+		for _, index := range rand.Perm(len(paths)) {
+			content, err := os.ReadFile(paths[index])
+			if err != nil {
+				return err
+			}
+			if len(content) > 0 {
+				return flipBit(paths[index], content, chooseOffset(len(content)))
+			}
 		}
 	}
-	return nil
+	return fmt.Errorf("%s has no file of a log, an index or the journal to damage", dataDirectory)
 }
 
 // chooseOffset favours a file's header and footer, which a reader parses before it can test a checksum.
