@@ -11,7 +11,8 @@ from faults import *
 
 IS_CONTROL = os.environ.get("TEST_CONTROL") == "1"
 KEY_COUNT = 5
-
+# This release has two further copies in its journal.
+COPY_COUNT = 4 if IS_CONTROL else 2
 
 first_binary = BINARY if IS_CONTROL else build_release("caf0db8")
 set_up()
@@ -28,7 +29,7 @@ tablet.call("PUT", "/v1/kv/photo", photo)
 for index in range(KEY_COUNT):
     tablet.put(f"order/{index}", "open")
 stop_node(tablet)
-require(damage_all_copies(tablet, photo[1000:1024]) >= 2, "set-up: the value does not have two copies")
+require(damage_all_copies(tablet, photo[1000:1024]) == COPY_COUNT, f"set-up: the value does not have {COPY_COUNT} copies")
 link.set_enabled(True)
 tablet.start()
 wait_for_convergence(nodes)

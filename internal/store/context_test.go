@@ -130,8 +130,9 @@ func (c *contextScenario) prune() {
 
 func (c *contextScenario) backUp() {
 	// A start reports the journal's unmerged blocks as a rebuild, and a node acknowledges that before it takes a backup.
-	if hasUnmerged, err := c.HasUnmergedWrites(); c.IsRebuilt() && hasUnmerged {
-		requireNoError(c.t, errors.Join(err, c.AcknowledgeRebuild()))
+	hasUnmerged, err := c.HasUnmergedWrites()
+	if requireNoError(c.t, err); c.IsRebuilt() && hasUnmerged {
+		requireNoError(c.t, c.AcknowledgeRebuild())
 	}
 	backup, err := c.StartBackup()
 	requireNoError(c.t, err)

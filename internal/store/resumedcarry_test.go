@@ -112,3 +112,54 @@ func TestResumedReissueSkipsPrunedReissuesAfterARebuild(t *testing.T) {
 		t.Errorf("the edited key has %d live versions, expected 1", versionCount)
 	}
 }
+
+// A power loss follows the carriers, and another device supersedes one before the retired store is read again.
+func TestResumedCarryDoesNotReviveASupersededWrite(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(100)
+	requireNoError(t, f.store.Checkpoint())
+	requireNoError(t, errors.Join(f.store.Write(makePut("key", "value")), f.store.Sync()))
+	f.disk = cloneDurably(t, f.disk)
+	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
+	requireNoError(t, f.disk.RemoveAll("/data/index"))
+	s := openTestStore(t, makeTestOptions(f.disk, 1000))
+	s.requireVersionCount("key", 0)
+	requireNoError(t, s.journal.VisitPacks(0, func(p *pack.Pack) error {
+		_, err := (&successor{Store: s.Store}).Carry(p)
+		return err
+	}))
+	requireNoError(t, s.Sync())
+	s = openTestStore(t, makeTestOptions(cloneDurably(t, f.disk), 1000))
+	s.requireVersionCount("key", 1)
+	if !s.NeedsCarry() {
+		t.Fatal("NeedsCarry = false after the power loss, expected a second attempt")
+	}
+	foreign := makePut("key", "foreign")
+	foreign.Author = "other"
+	requireNoError(t, errors.Join(s.Write(foreign), s.tryCarry(), s.Sync()))
+	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 || live[0].Version != foreign.Version {
+		t.Errorf("versions after the second attempt = %v, %v, expected only the later write", live, err)
+	}
+}
+
+func TestWritesStayUnreplicatedThroughRepeatedRebuilds(t *testing.T) {
+	f := newSectorFixture(t)
+	s := f.store
+	f.receive(20 << 10)
+	f.put(100, 100, 100)
+	s.confirmBelow(3, false)
+	s.close()
+	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
+	s.open()
+	s.deliver(f.history.blocks[1:2], 1)
+	for generation := uint64(1); generation <= 3; generation++ {
+		s.carry()
+		s.settle()
+		if view := s.View(); s.generation != generation || view.End != 5 || view.Replication.CountUnreplicated() != 2 || view.Replication.ReplicatedEnd > 3 {
+			t.Fatalf("store %d has %d blocks and the replication %+v, expected store %d with 5, of which the last 2 are unreplicated", s.generation, view.End, view.Replication, generation)
+		}
+		s.close()
+		requireNoError(t, f.disk.RemoveAll(fmt.Sprintf("/data/store-%d/index", generation)))
+		s.open()
+	}
+}

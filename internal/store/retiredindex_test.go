@@ -303,21 +303,29 @@ func TestIntactValuesOfARetainedIndexAreCarried(t *testing.T) {
 	f.store.open()
 	f.store.deliver(f.history.blocks[:2], 1)
 	requireNoError(t, f.store.Sync())
-	requireNoError(t, f.store.Write(makePut("key2", "newer")))
+	newer := makePut("key2", "newer")
+	requireNoError(t, f.store.Write(newer))
+	f.requireRetainedIndex(true)
 	f.store.carry()
+	// Neither the merged value nor the damaged one gets a carrier.
+	if carriedCount := f.store.View().End - newer.Position - 1; carriedCount != keyCount-2 {
+		t.Errorf("%d blocks are carried, expected %d", carriedCount, keyCount-2)
+	}
+	f.store.requireVersionCount(fmt.Sprint("key", damagedNumber), 0)
+	// The carried values must survive a power loss, since the retired index is gone.
+	f.requireRetainedIndex(false)
+	f.disk = cloneDurably(t, f.disk)
+	f.store = openTestStore(t, makeTestOptions(f.disk, 1000))
 	for key, value := range expected {
 		live, err := f.store.FindVersions([]byte(key))
-		if requireNoError(t, err); len(live) == 0 {
-			t.Fatalf("key %q has no version", key)
+		if requireNoError(t, err); len(live) != 1 && key != "key2" || key == "key2" && (len(live) != 2 || live[0].Version != newer.Version) {
+			t.Fatalf("key %q has the versions %v, expected the retained one, and for key2 the later write as the winner", key, live)
 		}
 		if content, err := f.store.ReadContent([]byte(key), live[len(live)-1]); !bytes.Equal(content.Value, value) || err != nil {
 			t.Errorf("the oldest version of key %q has %d bytes and the error %v, expected the retained value", key, len(content.Value), err)
 		}
 	}
-	f.store.requireVersionCount("key1", 1)
-	f.store.requireVersionCount("key2", 2)
 	end := f.store.View().End
-	f.store.reopen()
 	if f.store.carry(); f.store.View().End != end {
 		t.Errorf("the log ends at %d after a second call, expected %d", f.store.View().End, end)
 	}

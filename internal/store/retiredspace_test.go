@@ -190,6 +190,14 @@ func TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk(t *testing.T) {
 	disk.foreignBytes = disk.countFreeBytes()
 	f.store.open()
 	f.requireRetainedIndex(true)
+	// While the disk is full, the log must stay on record as unmerged, through a refused carry and a restart.
+	for range 2 {
+		if err := f.store.tryCarry(); !errors.Is(err, ErrDiskFull) || !f.store.HasUnmergedBlocks() || f.store.GetLoss().LostCount > 0 {
+			t.Fatalf("the carry returns %v with HasUnmergedBlocks = %t and the loss %+v, expected ErrDiskFull, true and none", err, f.store.HasUnmergedBlocks(), f.store.GetLoss())
+		}
+		f.store.reopen()
+		f.requireRetainedIndex(true)
+	}
 	disk.foreignBytes = 0
 	f.store.MeasureSpace()
 	f.store.carry()

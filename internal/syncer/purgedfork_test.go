@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -59,19 +60,32 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	}
 }
 
-// The prune collects the marker. Both branches follow the tombstone; TestKnownFaultCollectedPurgeHidesAnEarlierFork has an earlier write.
-func TestUnsharedPurgeHidesNoFork(t *testing.T) {
-	t.Parallel()
+// listLossesUnderUnsharedPurge returns the merges of two branches that lose a write. The branches have the times 2 and 3, and the prune collects the marker.
+func listLossesUnderUnsharedPurge(t *testing.T, tombstoneTime int64) (losses []string) {
 	for name, distributePurge := range map[string]func(purger, receiver, sender *testNode){
 		"receiver": func(purger, receiver, _ *testNode) { receiver.copyLog(purger) },
 		"sender":   func(purger, _, sender *testNode) { sender.copyLog(purger) },
 	} {
 		for _, hasLongBranch := range []bool{false, true} {
-			if !mergePurgedBranches(t, hasLongBranch, 1, distributePurge) {
-				t.Errorf("with a purge on the %s and hasLongBranch = %t, the receiver lacks a write", name, hasLongBranch)
+			if !mergePurgedBranches(t, hasLongBranch, tombstoneTime, distributePurge) {
+				losses = append(losses, fmt.Sprintf("purge on the %s, hasLongBranch = %t", name, hasLongBranch))
 			}
 		}
 	}
+	return losses
+}
+
+func TestUnsharedPurgeHidesNoLaterFork(t *testing.T) {
+	t.Parallel()
+	if losses := listLossesUnderUnsharedPurge(t, 1); len(losses) > 0 {
+		t.Errorf("the receiver lacks a write after these merges: %q", losses)
+	}
+}
+
+// Each branch has a live version that both nodes count, and that precedes the purged tombstone.
+func TestKnownFaultUnsharedPurgeHidesAnEarlierFork(t *testing.T) {
+	t.Parallel()
+	expectFailure(t, len(listLossesUnderUnsharedPurge(t, 100)) == 0, "the receiver lacks a write that nothing has superseded")
 }
 
 // collectPurge purges a tombstone with the time 100, prunes the log, and waits until the marker is collected.

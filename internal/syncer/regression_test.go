@@ -266,8 +266,8 @@ func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
 	}
 }
 
-func TestBlocksAboveADamagedOneAreFetchedOnce(t *testing.T) {
-	t.Parallel()
+// rebuildAboveDamagedBlocks returns a tablet that has recovered from a relay. Of its 600 blocks, damage had destroyed the first 100.
+func rebuildAboveDamagedBlocks(t *testing.T) *testNode {
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tablet.write("damaged", 100)
@@ -285,7 +285,19 @@ func TestBlocksAboveADamagedOneAreFetchedOnce(t *testing.T) {
 		tablet.Maintain(t.Context(), network.now)
 		return tablet.hasKey("intact/499")
 	})
-	requireNoDuplicates(t, tablet, 600)
+	return tablet
+}
+
+func TestBlocksAboveADamagedOneAreFetchedAtMostOnce(t *testing.T) {
+	t.Parallel()
+	if counters := rebuildAboveDamagedBlocks(t).Counters(); counters.BlocksReceived > 600 || counters.BlocksDuplicate > 0 {
+		t.Errorf("the counters are %+v, expected at most 600 blocks and no duplicate", counters)
+	}
+}
+
+func TestKnownFaultRetiredBlocksAboveADamagedOneAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	expectFailure(t, rebuildAboveDamagedBlocks(t).Counters().BlocksReceived == 100, "the tablet fetches more than the 100 destroyed blocks")
 }
 
 // A standby may join the tree just before each cut, so that its claimed catch-up never delivers a byte.
