@@ -42,5 +42,16 @@ Reading the fix of a model failure found one more: a claim that two later purges
 
 - Eleven of the first 60 seeds failed in the check of `merged_blocks`, which is now the sum of the counts. That was the check's error.
 - The set-up put format 1 blocks above carriers, which no release can write. A count covers the zero dot, so a snapshot then dropped a head with 307 trustworthy ancestors.
-- Two defects no longer cause a violation that the seeds reach, and were removed. A base that the sender lacks is now verified like any other difference. A scan that ignores names is repaired by the verification with a peer.
+- Two defects no longer cause a violation that the seeds reach, and were removed. A base that the sender lacks is now verified like any other difference. A scan that ignores names seemed to be repaired by the verification with a peer. A scripted seed shows that it is not, so that defect is back.
 - The first limit for revived versions was too narrow. If a purge costs a doubtful version, the version that it had superseded returns too.
+
+## Exemptions that were too wide
+
+A review compared each exemption with the limit that it stands for.
+
+| Check | What it excused | Now |
+|---|---|---|
+| I5 | As many duplicates as the run had doubtful blocks, which is every block of format 1 | Only the first arrival of a doubtful block that the node does not store |
+| Revived versions | Any version that was carried, or whose key a doubtful block wrote, also as the winner | Only one that a doubtful block adds or supersedes, and as the winner only after a purge |
+| Purges | Tombstones after the slowest relay's clock; and the check always wrote a block first | The write comes only for a tombstone that was ahead of some relay's clock, and only the root's clock excuses one. |
+| Destroyed writes | Two corrupted copies in the log, although the journal had two more | The journal's frames count as copies. |

@@ -54,6 +54,7 @@ const (
 	NoFloor                Name = "no-floor"                 // Names are forgotten without a floor.
 	NoRangeDigests         Name = "no-range-digests"         // A state merge is not verified before its installation.
 	NoStateDigest          Name = "no-state-digest"          // No verification runs in the background.
+	ScanIgnoresNames       Name = "scan-ignores-names"       // A version that merges after its name stays live.
 	NoHoleFilling          Name = "no-hole-filling"          // A relay that keeps all history leaves its holes empty.
 	SpreadWrongClock       Name = "spread-wrong-clock"       // One key's future time becomes that of its whole batch.
 	NoReissue              Name = "no-reissue"               // The writes above a destroyed one are dropped.

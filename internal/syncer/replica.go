@@ -70,6 +70,8 @@ type Config struct {
 	Signer purgeproof.Signer
 	// IsPurgerPaused may be nil. It is for simulation.
 	IsPurgerPaused func() bool
+	// OnPackIngested may be nil. It is for simulation, and gets the blocks of each fetched pack and the number of its duplicates.
+	OnPackIngested func(hashes []block.Hash, duplicateCount int)
 	// Synchronous reads blocks and writes log records without goroutines or timeouts, for simulation.
 	Synchronous bool
 	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 )
 
 // A merge reads nothing, so it cannot update a digest. A scan computes one for each range of keys, and the next scan
@@ -148,7 +149,7 @@ func (p *Pin) scanRanges(after, through []byte, maxCount int) (ranges []RangeDig
 			}
 			return append(ranges, RangeDigest{through, sum}), named, err
 		}
-		if len(entries) > 1 {
+		if len(entries) > 1 && !defect.IsEnabled(defect.ScanIgnoresNames) {
 			var removed []block.Version
 			entries, removed = RemoveNamed(entries, func(version block.Version) bool { return names.IsNamed(key, version) })
 			for _, version := range slices.Backward(removed[:min(len(removed), maxNamedVersions-len(named))]) {

@@ -66,6 +66,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.NoFloor:                `I1: .* is superseded`,
 	defect.NoRangeDigests:         `I1: .* is superseded`,
 	defect.NoStateDigest:          `.*different states`,
+	defect.ScanIgnoresNames:       `.*(different states|revived version)`,
 	defect.BlindCarrier:           `I1: .* is superseded`,
 	defect.NoRollbackCheck:        `rollback: `,
 }

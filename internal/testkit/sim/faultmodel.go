@@ -83,15 +83,19 @@ func (v *modelVersion) mayBeLostConflict(shown []block.Version) bool {
 
 func (v *modelVersion) isBelowPurge(purge *modelBlock) bool { return v.Time < purge.purgeTimeLimit }
 
-// mayReturn reports whether v can be live for good although it is superseded. Both its name and the dots must have failed. The name fails
-// if it is forgotten, if a purge has removed its key or a later version, or if a node has pruned the superseding block before its migration.
-func (m *model) mayReturn(v *modelVersion, doubtful *bitset.BitSet) bool {
-	hasUntrustworthyDot := containsAny(doubtful, v.key.writers) || slices.ContainsFunc(v.adders, (*modelBlock).isCarrier)
-	predatesMigration := slices.ContainsFunc(v.superseders, func(b *modelBlock) bool { return b.index < m.fixtureBlockCount })
-	hasLostSuccessor := slices.ContainsFunc(v.key.versions, func(later *modelVersion) bool {
-		return later.Compare(v.Version) > 0 && containsAny(doubtful, later.adders) && slices.ContainsFunc(m.purges, later.isBelowPurge)
+// mayReturn reports whether v can be live for good in shown although it is superseded. Both its name and a dot must have failed: that of a block which
+// adds or supersedes v. A forgotten name allows only a conflict, as does a name that a node has pruned before its migration. Only a purge lets v win again.
+func (m *model) mayReturn(v *modelVersion, shown []block.Version, doubtful *bitset.BitSet) bool {
+	if !containsAny(doubtful, v.adders) && !containsAny(doubtful, v.superseders) {
+		return false
+	}
+	predatesMigration := !slices.ContainsFunc(v.superseders, func(b *modelBlock) bool { return b.index >= m.fixtureBlockCount })
+	hasLostSuccessor := slices.ContainsFunc(v.superseders, func(b *modelBlock) bool {
+		later := v.key.byVersion[b.findOperation(v.key.name).Version]
+		return later != nil && containsAny(doubtful, later.adders) && slices.ContainsFunc(m.purges, later.isBelowPurge)
 	})
-	return hasUntrustworthyDot && (v.Time < v.key.purgeTimeLimit || hasLostSuccessor || predatesMigration || v.mayBeNameless())
+	isConflict := shown[0] != v.Version
+	return v.Time < v.key.purgeTimeLimit || hasLostSuccessor || isConflict && (predatesMigration || v.mayBeNameless())
 }
 
 // mayFollowItsName reports whether the original block of v can merge after all that supersede v, since none of them descends from it.

@@ -50,7 +50,7 @@ func TestVersionMayBeLostOrReturnOnlyWithinTheLimits(t *testing.T) {
 		"trustworthy dot":            {laterCount: 100, purgeTimeLimit: 100},
 		"kept name":                  {laterCount: keptNameCount, isDoubtful: true},
 		"forgotten name":             {laterCount: keptNameCount + 1, isDoubtful: true, mayBeLost: true, mayReturn: true},
-		"winner":                     {laterCount: 100, isDoubtful: true, isWinner: true, mayReturn: true},
+		"winner":                     {laterCount: 100, isDoubtful: true, isWinner: true},
 		"earlier purged tombstone":   {laterCount: 1, isDoubtful: true, purgeTimeLimit: 1},
 		"later purge of another key": {laterCount: 1, isDoubtful: true, isWinner: true, purgeTimeLimit: 2, mayBeLost: true},
 	} {
@@ -64,7 +64,7 @@ func TestVersionMayBeLostOrReturnOnlyWithinTheLimits(t *testing.T) {
 		if test.isWinner {
 			shown = nil
 		}
-		if mayBeLost, mayReturn := m.mayBeLost(v, shown, doubtful), m.mayReturn(v, doubtful); mayBeLost != test.mayBeLost || mayReturn != test.mayReturn {
+		if mayBeLost, mayReturn := m.mayBeLost(v, shown, doubtful), m.mayReturn(v, append(shown, v.Version), doubtful); mayBeLost != test.mayBeLost || mayReturn != test.mayReturn {
 			t.Errorf("%s: mayBeLost = %v and mayReturn = %v, expected %v and %v", name, mayBeLost, mayReturn, test.mayBeLost, test.mayReturn)
 		}
 	}

@@ -97,7 +97,7 @@ func (s *scenario) takeOffline() {
 		}
 	}
 	setDown(true)
-	n.clockOffset = -21 * day
+	n.setClockOffset(-21 * day)
 	s.writeBlocks(n, s.drawInt(1, 20), 100)
 	s.writeBlocks(s.drawNode(), 600, 20)
 	s.undos = append(s.undos, func() { setDown(false) })
@@ -138,7 +138,7 @@ func (s *scenario) crashNode(kind crashKind) {
 }
 
 func (s *scenario) shiftClock() {
-	s.drawNode().clockOffset = drawElement(s.world, -100*365*day, -21*day, -time.Minute, 0, time.Second, 21*day, 100*365*day)
+	s.drawNode().setClockOffset(drawElement(s.world, -100*365*day, -21*day, -time.Minute, 0, time.Second, 21*day, 100*365*day))
 }
 
 // withholdBlocks makes recent or old blocks unreadable, on one node or on all.
@@ -222,4 +222,8 @@ func (s *scenario) failDisk() {
 	n := s.drawNode()
 	n.diskErrorRate = drawElement(s.world, 0.02, 0.2, 1)
 	s.undoLater(func() { n.diskErrorRate = 0 })
+}
+
+func (n *node) setClockOffset(offset time.Duration) {
+	n.clockOffset, n.minClockOffset = offset, min(n.minClockOffset, offset)
 }

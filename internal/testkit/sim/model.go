@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -46,6 +47,8 @@ type submission struct {
 	shown map[string][]block.Version
 	// usesCounts is that of the writer's store.
 	usesCounts bool
+	// submittedAt is the simulated time of a client's write, and otherwise 0.
+	submittedAt time.Duration
 }
 
 type modelBlock struct {

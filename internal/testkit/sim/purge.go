@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -77,31 +76,49 @@ func (n *node) recordPurges(added []uint) {
 	}
 }
 
-// checkPurging resumes the purgers of a fleet that has converged. They must purge every key that has only tombstones,
-// unless one is dated after a relay's clock.
+// checkPurging resumes the purgers of a fleet that has converged. Without any further write, they must purge every key that has only tombstones.
+// One that a relay may have skipped as a future one waits for the round after the next write, and stays only if it is dated after the root's clock.
 func (s *scenario) checkPurging() {
 	if s.err != nil || !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.tombstoneRetention > 0 }) {
 		return
 	}
-	minClockMillis := int64(math.MaxInt64)
-	for _, n := range s.nodes {
-		if n.isRelay {
-			minClockMillis = min(minClockMillis, s.getTime().Add(n.clockOffset).UnixMilli())
+	s.isPurging = true
+	s.runUntil(convergenceTimeout, func() error { return s.findUnpurgedKey(s.mayHaveBeenSkipped) })
+	if s.err == nil && s.findUnpurgedKey(s.isAfterRootClock) != nil {
+		s.writeBlocks(s.nodes[0], 1, 100)
+		s.runUntil(convergenceTimeout, func() error { return s.findUnpurgedKey(s.isAfterRootClock) })
+	}
+	s.isPurging = false
+}
+
+// findUnpurgedKey returns an error for a key that has only tombstones, none of them exempt, or if the replicas differ.
+func (s *scenario) findUnpurgedKey(isExempt func(*modelVersion) bool) error {
+	state, err := s.nodes[0].readState()
+	if err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(state)) {
+		if !slices.ContainsFunc(state[key], func(entry store.Entry) bool {
+			v := s.model.getKey(key).byVersion[entry.Version]
+			return !entry.Deleted || v != nil && isExempt(v)
+		}) {
+			return fmt.Errorf("purge: key %q still has the tombstone %v", key, state[key][0].Version)
 		}
 	}
-	s.writeBlocks(s.nodes[0], 1, 100) // A round of purges starts only after a new block.
-	s.isPurging = true
-	s.runUntil(convergenceTimeout, func() error {
-		state, err := s.nodes[0].readState()
-		if err != nil {
-			return err
-		}
-		for _, key := range slices.Sorted(maps.Keys(state)) {
-			if !slices.ContainsFunc(state[key], func(entry store.Entry) bool { return !entry.Deleted || int64(entry.Version.Time) > minClockMillis }) {
-				return fmt.Errorf("purge: key %q still has the tombstone %v", key, state[key][0].Version)
-			}
-		}
-		return s.compareReplicas()
+	return s.compareReplicas()
+}
+
+// mayHaveBeenSkipped reports whether the clock of some relay may have been behind v since v was written.
+func (s *scenario) mayHaveBeenSkipped(v *modelVersion) bool {
+	startedAt := s.getTime().Add(-s.now)
+	writtenAt := startedAt.Add(s.model.submitted[v.HashPrefix].submittedAt)
+	return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isRelay && int64(v.Time) > writtenAt.Add(n.minClockOffset).UnixMilli() })
+}
+
+// isAfterRootClock reports whether v is dated after the clock of a relay without an upstream.
+func (s *scenario) isAfterRootClock(v *modelVersion) bool {
+	return slices.ContainsFunc(s.nodes, func(n *node) bool {
+		isRoot := n.isRelay && (n.process == nil || !slices.ContainsFunc(n.process.replica.Status(0).Peers, isSource))
+		return isRoot && int64(v.Time) > s.getTime().Add(n.clockOffset).UnixMilli()
 	})
-	s.isPurging = false
 }

@@ -5,6 +5,10 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"path"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -13,10 +17,10 @@ import (
 )
 
 // A node may lose an acknowledged write only if the faults have destroyed two copies of its record, and it has no third.
-// The simulator reads the frames of the log files itself to decide that, so a copy that the store has not written,
+// The simulator reads the frames of the log and of the journal itself to decide that, so a copy that the store has not written,
 // has removed or cannot find excuses no loss. docs/formats.md has the layout of a frame.
 
-// copyLocation identifies one copy of a record. It has the base name of the file, since a salvage moves the files.
+// copyLocation identifies one copy of a record.
 type copyLocation struct {
 	fileName string
 	offset   int
@@ -39,6 +43,9 @@ type copyDamage struct {
 
 // listIntactCopies returns the intact records and copies of records in the content of the file name.
 func listIntactCopies(name string, content []byte) (copies []recordCopy) {
+	if path.Base(path.Dir(name)) == layout.JournalDirectoryName {
+		return listJournalCopies(name, content)
+	}
 	const magic, prefixBytes, kindMerged, kindCopy = "\xd4\xda\xc6\x31", 24, 1, 3
 	table := crc32.MakeTable(crc32.Castagnoli)
 	for offset := 0; ; offset++ {
@@ -61,9 +68,34 @@ func listIntactCopies(name string, content []byte) (copies []recordCopy) {
 		if header[0] == kindMerged {
 			reader := codec.NewReader(bytes.Clone(header[2:])) // The second byte says whether the record is local.
 			reader.Uint()                                      // The log position.
-			copies = append(copies, recordCopy{copyLocation{path.Base(name), offset}, size, pack.ReadHeader(reader).Hashes()})
+			copies = append(copies, recordCopy{copyLocation{name, offset}, size, pack.ReadHeader(reader).Hashes()})
 		}
 		offset += size - 1
+	}
+}
+
+// listJournalCopies is listIntactCopies for a segment of the journal.
+func listJournalCopies(name string, content []byte) (copies []recordCopy) {
+	const magic, prefixBytes = "\xd4jr\x01", 20
+	segmentID, err := strconv.ParseUint(strings.TrimSuffix(path.Base(name), ".own"), 10, 64)
+	if err != nil {
+		return nil
+	}
+	for offset := 0; ; offset++ {
+		distance := bytes.Index(content[offset:], []byte(magic))
+		if offset += distance; distance < 0 || len(content)-offset <= prefixBytes {
+			return copies
+		}
+		frame := content[offset:]
+		size, offsetInHalf := prefixBytes+int(binary.LittleEndian.Uint32(frame[4:])), uint64(binary.LittleEndian.Uint32(frame[16:]))
+		if size > len(frame) {
+			continue
+		}
+		body := frame[prefixBytes:size]
+		if binary.LittleEndian.Uint64(frame[8:]) == xxhash.Sum64(codec.AppendUints(nil, xxhash.Sum64(body), segmentID, uint64(offset), offsetInHalf)) {
+			copies = append(copies, recordCopy{copyLocation{name, offset}, size, pack.ReadHeader(codec.NewReader(bytes.Clone(body))).Hashes()})
+			offset += size - 1
+		}
 	}
 }
 
@@ -86,7 +118,7 @@ func (n *node) recordCorruptedCopy(corrupted recordCopy) {
 		if isInStoreDirectory(name, layout.IndexDirectoryName) {
 			continue
 		}
-		hasFile[path.Base(name)] = true
+		hasFile[name] = true
 		content, _ := n.disk.UnsafeGetFileDataBuffer(name) // The file was just listed.
 		for _, intact := range listIntactCopies(name, content) {
 			isIntact[intact.copyLocation] = true

@@ -2,9 +2,8 @@ package sim
 
 import (
 	"errors"
-	"maps"
+	"path"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,10 +22,13 @@ func TestWriteIsDestroyedOnlyByACorruptionOfEachCopy(t *testing.T) {
 		flips       []flip
 		isDestroyed bool
 	}{
-		"both copies":               {[]flip{{0, 30, true}, {1, 0, true}}, true},
-		"one copy twice":            {[]flip{{0, 30, true}, {0, 40, true}}, false},
-		"first copy repaired":       {[]flip{{0, 30, true}, {0, 30, false}, {1, 30, true}}, false},
-		"second copy lost by store": {[]flip{{1, 30, false}, {0, 30, true}, {0, 40, true}}, false},
+		"all copies":                 {[]flip{{0, 30, true}, {1, 0, true}, {2, 30, true}, {3, 0, true}}, true},
+		"both copies in the log":     {[]flip{{0, 30, true}, {1, 0, true}}, false},
+		"both copies in the journal": {[]flip{{2, 30, true}, {3, 30, true}}, false},
+		"three copies":               {[]flip{{0, 30, true}, {1, 0, true}, {2, 30, true}}, false},
+		"one copy twice":             {[]flip{{2, 30, true}, {3, 30, true}, {0, 30, true}, {0, 40, true}}, false},
+		"first copy repaired":        {[]flip{{2, 30, true}, {3, 30, true}, {0, 30, true}, {0, 30, false}, {1, 30, true}}, false},
+		"second copy lost by store":  {[]flip{{1, 30, false}, {2, 30, false}, {3, 30, false}, {0, 30, true}, {0, 40, true}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, n := &scenario{world: newWorld(1, nil)}, &node{disk: vfs.NewMem()}
@@ -39,16 +41,19 @@ func TestWriteIsDestroyedOnlyByACorruptionOfEachCopy(t *testing.T) {
 			if err := errors.Join(opened.Write(&store.Write{Author: "author"}), opened.Write(write), opened.Sync()); err != nil {
 				t.Fatal(err)
 			}
-			fileNames := slices.Collect(maps.Keys(listFileSizes(n.disk, findStoreDirectory(n.disk, layout.LogDirectoryName))))
-			fileName := fileNames[slices.IndexFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, ".log") })]
-			content, _ := n.disk.UnsafeGetFileDataBuffer(fileName) // The file was just listed.
-			lacksWrite := func(c recordCopy) bool { return !slices.Contains(c.hashes, write.Hash) }
-			copies := slices.DeleteFunc(listIntactCopies(fileName, content), lacksWrite)
-			if len(copies) != 2 {
-				t.Fatalf("%s has %d copies of the write, expected 2", fileName, len(copies))
+			var copies []recordCopy
+			for _, directory := range []string{layout.LogDirectoryName, layout.JournalDirectoryName} {
+				for fileName := range listFileSizes(n.disk, path.Join(dataDirectory, directory)) {
+					content, _ := n.disk.UnsafeGetFileDataBuffer(fileName) // The file was just listed.
+					lacksWrite := func(c recordCopy) bool { return !slices.Contains(c.hashes, write.Hash) }
+					copies = append(copies, slices.DeleteFunc(listIntactCopies(fileName, content), lacksWrite)...)
+				}
+			}
+			if len(copies) != 4 {
+				t.Fatalf("the write has the copies %v, expected 2 in the log and 2 in the journal", copies)
 			}
 			for _, f := range test.flips {
-				if offset := int64(copies[f.copyIndex].offset + f.offset); f.isFault {
+				if fileName, offset := copies[f.copyIndex].fileName, int64(copies[f.copyIndex].offset+f.offset); f.isFault {
 					s.corruptStore(n, fileName, offset)
 				} else {
 					s.flipByte(n, fileName, offset)

@@ -29,6 +29,7 @@ var rareSeeds = []uint64{309, 357, 417, 1221}
 
 // scriptedSeeds have a fixed order of events, which a change to the protocol does not renumber. The default run of TestSeeds includes them.
 var scriptedSeeds = []uint64{
+	firstLateOriginalSeed,
 	firstDownloadSeed, firstDownloadSeed + 1, firstDownloadSeed + 2, firstDownloadSeed + 3,
 	firstRecoveringRelaySeed, firstRecoveringRelaySeed + 1, firstRecoveringRelaySeed + 2, firstRecoveringRelaySeed + 3,
 }

@@ -190,7 +190,7 @@ func (s *scenario) compareFinalState() error {
 			if v == nil || !slices.ContainsFunc(s.nodes, v.isSupersededOn) {
 				continue
 			}
-			if !m.mayReturn(v, doubtful) {
+			if !m.mayReturn(v, listVersions(state[key]), doubtful) {
 				return fmt.Errorf("revived version: all nodes have version %s of key %q", v.describe(evidence{s.nodes[0].observed.visible, doubtful}), key)
 			}
 			s.counts[countRevivedVersion]++

@@ -70,7 +70,7 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 		// A write that fails or is not acknowledged may still take effect.
 		for i, write := range writes {
 			clockMillis := uint64(max(0, write.Now.UnixMilli()))
-			submitted := submission{n.name, write.Operations, clockMillis, shown[i], hasUsedCounts}
+			submitted := submission{n.name, write.Operations, clockMillis, shown[i], hasUsedCounts, s.now}
 			s.model.submitted[write.Hash.ID().HashPrefix()] = submitted
 			if write.Err != nil || p.hasCrashed {
 				s.model.unacknowledged = append(s.model.unacknowledged, &modelBlock{
