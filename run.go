@@ -78,6 +78,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
 	replica.SetUploadOnly(n.syncMode == SyncUploadOnly)
+	replica.SetMetered(n.syncMode == SyncMetered)
 	n.replicaRun = run
 	return nil
 }

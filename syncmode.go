@@ -14,15 +14,20 @@ type SyncMode string
 // The sync modes.
 const (
 	SyncFull SyncMode = "full"
-	// SyncUploadOnly sends a tablet's writes and downloads no others, for a metered link or an app in the background.
+	// SyncMetered receives everything with less traffic: in pushes up to 5 s apart, and from one relay. A tablet's own writes leave at once.
+	SyncMetered SyncMode = "metered"
+	// SyncUploadOnly sends a tablet's writes and downloads no others, for an app in the background.
 	SyncUploadOnly SyncMode = "upload_only"
 	// SyncOff closes every socket of the peer protocol and of mDNS, and then sends no packet.
 	SyncOff SyncMode = "off"
 )
 
 func validateSyncMode(mode SyncMode, role identity.Role) error {
-	if mode != SyncFull && mode != SyncUploadOnly && mode != SyncOff {
-		return fmt.Errorf("%w: sync mode %.40q is not %q, %q or %q", ErrInvalid, mode, SyncFull, SyncUploadOnly, SyncOff)
+	if mode != SyncFull && mode != SyncMetered && mode != SyncUploadOnly && mode != SyncOff {
+		return fmt.Errorf("%w: sync mode %.40q is not %q, %q, %q or %q", ErrInvalid, mode, SyncFull, SyncMetered, SyncUploadOnly, SyncOff)
+	}
+	if mode == SyncMetered && role == identity.RoleRelay {
+		return fmt.Errorf("%w: a relay cannot use the sync mode %q, since it would delay the writes of all its tablets", ErrInvalid, mode)
 	}
 	if mode == SyncUploadOnly && role == identity.RoleRelay {
 		return fmt.Errorf("%w: a relay cannot use the sync mode %q, since it would accept no tablet's writes", ErrInvalid, mode)
@@ -45,6 +50,7 @@ func (n *Node) SetSyncMode(mode SyncMode) error {
 		n.syncMode = mode
 		n.overlay.SetPaused(true)
 		n.replica.SetUploadOnly(mode == SyncUploadOnly)
+		n.replica.SetMetered(mode == SyncMetered)
 		n.overlay.SetPaused(mode == SyncOff)
 	}
 	return nil

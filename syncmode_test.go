@@ -2,6 +2,7 @@ package dagkv_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,31 @@ func TestNetworkChangeReplacesTheConnection(t *testing.T) {
 	if proxy.Statistics().ConnectionCount == count {
 		t.Error("the write used the old connection")
 	}
+}
+
+func TestMeteredTabletKeepsOneRelayAndReplacesIt(t *testing.T) {
+	fleet := newTestFleet(t)
+	first := fleet.openReady("relay-1", identity.RoleRelay)
+	relays := map[string]*dagkv.Node{"relay-1": first, "relay-2": fleet.openReady("relay-2", identity.RoleRelay, first)}
+	tablet := fleet.openReady("tablet", identity.RoleTablet, first, relays["relay-2"])
+	if err := first.SetSyncMode(dagkv.SyncMetered); !errors.Is(err, dagkv.ErrInvalid) {
+		t.Fatalf("a relay's SetSyncMode = %v, expected ErrInvalid", err)
+	}
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncMetered))
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), putValue(t, tablet, "up", "1").Block))
+	var sourceName string
+	waitUntil(t, "the tablet has one relay", func() bool {
+		peers := slices.DeleteFunc(tablet.Status().Peers, func(peer dagkv.PeerStatus) bool { return !peer.Connected })
+		if len(peers) == 1 {
+			sourceName = peers[0].Name
+		}
+		return len(peers) == 1
+	})
+	requireNoError(t, relays[sourceName].Close())
+	delete(relays, sourceName)
+	for _, relay := range relays {
+		putValue(t, relay, "down", "1")
+		waitForConvergence(t, relay, tablet)
+	}
+	waitForHealthCode(t, tablet, dagkv.HealthCurrent)
 }

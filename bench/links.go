@@ -274,16 +274,13 @@ func importBacklog(ctx context.Context, target *node, spec history.Spec) (state 
 	go func() {
 		defer close(generated)
 		buffer := bufio.NewWriter(writer)
-		encoder := json.NewEncoder(buffer)
 		recordHashes := make(map[int]uint64)
 		for write := range spec.GenerateWrites() {
-			line := map[string]any{"key": write.Key, "value": string(write.Value)}
 			recordHashes[write.KeyIndex] = workload.HashRecord(write.Key, write.Value)
 			if write.IsDelete {
-				line = map[string]any{"key": write.Key, "delete": true}
 				delete(recordHashes, write.KeyIndex)
 			}
-			_ = encoder.Encode(line) // Flush reports a failure.
+			_, _ = buffer.Write(formatImportLine(write)) // Flush reports a failure.
 		}
 		for _, recordHash := range recordHashes {
 			state.AddHash(recordHash)
@@ -296,6 +293,15 @@ func importBacklog(ctx context.Context, target *node, spec history.Spec) (state 
 	<-generated
 	_, err = target.client.Put(ctx, lastKey, nil)
 	return state, err
+}
+
+func formatImportLine(write workload.Write) []byte {
+	line := map[string]any{"key": write.Key, "value": string(write.Value)}
+	if write.IsDelete {
+		line = map[string]any{"key": write.Key, "delete": true}
+	}
+	encoded, _ := json.Marshal(line) //nolint:errchkjson // It has only strings and a bool.
+	return append(encoded, '\n')
 }
 
 // formatSpread returns the median, the greater one of an even count, and the range.

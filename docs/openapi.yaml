@@ -861,7 +861,7 @@ components:
       type: object
       required: [mode]
       properties:
-        mode: {type: string, enum: [full, upload_only, "off"]}
+        mode: {type: string, enum: [full, metered, upload_only, "off"]}
     Error:
       type: object
       required: [error]
@@ -1164,7 +1164,7 @@ components:
         progress: {type: number, description: "The part of the present catch-up that is done, from 0 to 1."}
         seconds_left: {type: number, description: "The estimated time until its download and upload have ended, or -1 if that is unknown."}
         lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}
-        sync_mode: {type: string, enum: [full, upload_only, "off"]}
+        sync_mode: {type: string, enum: [full, metered, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         abandoned_blocks: {type: integer}
         lost_blocks: {type: integer, description: A lower bound of the destroyed blocks that no peer in reach had.}

@@ -10,11 +10,12 @@ import (
 // The arguments of SetSyncMode.
 const (
 	SyncFull       = "full"
+	SyncMetered    = "metered"
 	SyncUploadOnly = "upload_only"
 	SyncOff        = "off"
 )
 
-// SetSyncMode allows all traffic, only the upload of this device's writes, or none. Reads and writes work in every mode.
+// SetSyncMode allows all traffic, the same in batches, only the upload of this device's writes, or none. Reads and writes work in every mode.
 func (n *Node) SetSyncMode(mode string) error {
 	return prefixErrorCode(n.node.SetSyncMode(dagkv.SyncMode(mode)))
 }

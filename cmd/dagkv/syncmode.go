@@ -11,10 +11,11 @@ import (
 
 func newSyncModeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "sync-mode [full|upload_only|off]",
+		Use:   "sync-mode [full|metered|upload_only|off]",
 		Short: "Show or set which traffic a running node allows",
-		Long: `Show or set which traffic a running node allows, until it stops. upload_only sends a tablet's
-writes and downloads no others. off sends no packet. Reads and writes work in every mode.`,
+		Long: `Show or set which traffic a running node allows, until it stops. metered receives everything
+with less traffic, up to 5 s later. upload_only sends a tablet's writes and downloads no others.
+off sends no packet. Reads and writes work in every mode.`,
 		Args: requireArguments(0, 1),
 	}
 	return newClientCommand(command, func(ctx context.Context, session *session) error {

@@ -44,6 +44,9 @@ func (s *Session) describeDelivery(now time.Time) tree.Delivery {
 	}
 	if offer.HasNewBlocks && !offer.FillsGap {
 		delivery.OfferAge = now.Sub(offer.Since)
+		if s.replica.isMetered { // The upstream's next batch may have those blocks.
+			delivery.OfferAge = max(0, delivery.OfferAge-tree.MeteredInterval)
+		}
 	}
 	return delivery
 }

@@ -194,6 +194,7 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 	hello.ExpectedBytes = s.sender.Size.Estimate()
 	hello.IncarnationID, s.rows.sentIncarnationID = r.record.current.IncarnationID, r.record.current.IncarnationID
 	if s.peer.IsRelay {
+		hello.IsMetered = r.isMetered
 		hello.Release, hello.HasMetNoRelay = r.config.Release, !r.config.IsRelay && !r.devices.table.HasRelayMark()
 	}
 	return hello

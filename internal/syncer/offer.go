@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -31,24 +32,37 @@ type offerState struct {
 	newRefs []block.Ref
 }
 
-func (s *Session) sendAnnouncement(now time.Time) {
+// checkAnnouncement runs in each periodic check.
+func (s *Session) checkAnnouncement(now time.Time) {
+	if age := now.Sub(s.offer.sentAt); age >= announceInterval {
+		// pushLive announces each batch of a metered tablet, unless that is the upstream.
+		isBatched := s.replica.getPacer(s) == &s.replica.pacers.metered
+		s.announceChanges(now, !isBatched && (!s.isMetered() || age >= tree.MeteredInterval))
+	}
+}
+
+func (s *Session) sendAnnouncement(now time.Time) { s.announceChanges(now, true) }
+
+// announceChanges sends an announcement that differs from the last one. If only blocks have been merged or confirmed since, it needs includesProgress.
+func (s *Session) announceChanges(now time.Time, includesProgress bool) {
 	r, view := s.replica, s.replica.store.View()
 	replication := &view.Replication
 	a := wire.Announce{
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.BlockCount, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 		IsFull: r.space.isAnnounced, StateDigest: s.getAnnouncedStateDigest(view), LeadsToRelay: s.leadsToRelay(),
-		HasWaited: now.Before(r.gaps.waitedUntil), BacklogBlockBytes: s.offer.backlogBlockBytes,
+		HasWaited: now.Before(r.gaps.waitedUntil), BacklogBlockBytes: s.offer.backlogBlockBytes, IsLate: s.isLate(now),
 	}
 	a.SalvagedBlocks = replication.UnmergedCount
 	if s.peer.IsRelay {
 		a.OwnHealth = r.devices.health
 	}
 	sent := &s.offer.sent
-	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
-		a.End != sent.End || a.StateDigest != sent.StateDigest || a.SalvagedBlocks != sent.SalvagedBlocks || a.BacklogBlockBytes != sent.BacklogBlockBytes
+	hasProgress := a.Digest != sent.Digest || a.End != sent.End || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.StateDigest != sent.StateDigest
+	hasNews := hasProgress && includesProgress || a.StateDigest != sent.StateDigest && a.StateDigest != 0 ||
+		a.UnstoredBlocks != sent.UnstoredBlocks || a.SalvagedBlocks != sent.SalvagedBlocks || a.BacklogBlockBytes != sent.BacklogBlockBytes
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
-		a.LeadsToRelay == sent.LeadsToRelay {
+		a.LeadsToRelay == sent.LeadsToRelay && a.IsLate == sent.IsLate {
 		return
 	}
 	// The sample includes the oldest heads, or else newer ones would hide a head that no write links.

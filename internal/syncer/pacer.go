@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 // Live blocks are pushed at once after a pause, and otherwise batched for an
@@ -37,9 +38,9 @@ const (
 
 // pacerSet has a pacer for each class of peers. Replica.mutex guards it.
 type pacerSet struct {
-	upstream, relay, tablet, distant pacer
-	upstreamSample                   rateSample
-	arrivals                         arrivalClock
+	upstream, relay, tablet, distant, metered pacer
+	upstreamSample                            rateSample
+	arrivals                                  arrivalClock
 }
 
 // arrivalClock follows the batches that a relay receives from its upstream.
@@ -77,7 +78,7 @@ func (c *arrivalClock) computeShift(now time.Time, visibleEnd uint64) time.Durat
 func makePacerSet() pacerSet {
 	return pacerSet{
 		upstream: pacer{interval: upstreamPushInterval}, relay: pacer{interval: relayPushInterval},
-		tablet: pacer{interval: tabletPushInterval}, distant: pacer{interval: distantPushInterval},
+		tablet: pacer{interval: tabletPushInterval}, distant: pacer{interval: distantPushInterval}, metered: pacer{interval: tree.MeteredInterval},
 	}
 }
 
@@ -137,6 +138,8 @@ func (r *Replica) getPacer(s *Session) *pacer {
 		return &r.pacers.upstream
 	case s.peer.IsRelay:
 		return &r.pacers.relay
+	case s.servesMeteredTablet():
+		return &r.pacers.metered
 	case !r.config.IsRelay || s.sender.MinRoundTrip() < distantRoundTrip:
 		return &r.pacers.tablet
 	default:
@@ -151,10 +154,12 @@ func (r *Replica) countRelaySubscribers() int {
 // pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
 func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 	next, shift := r.nextCheck, r.pacers.arrivals.computeShift(now, view.End)
-	for _, p := range []*pacer{&r.pacers.upstream, &r.pacers.relay, &r.pacers.tablet, &r.pacers.distant} {
+	for _, p := range []*pacer{&r.pacers.upstream, &r.pacers.relay, &r.pacers.tablet, &r.pacers.distant, &r.pacers.metered} {
 		due := p.next
 		if p == &r.pacers.tablet || p == &r.pacers.distant {
 			due = due.Add(shift)
+		} else if p == &r.pacers.metered && view.End >= p.end+maxMeteredBatchBlocks && now.Before(due) {
+			due, p.next = now, now
 		}
 		switch {
 		case p.end >= view.End:
@@ -164,6 +169,9 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 			p.hasFanOut = p == &r.pacers.relay && view.End-p.end >= minBatchBlocks && r.countRelaySubscribers() >= minFanOut
 			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {
+				if p == &r.pacers.metered && r.getPacer(s) == p {
+					s.sendAnnouncement(now)
+				}
 				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
 					s.driver.Wake()
 				}

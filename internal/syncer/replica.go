@@ -155,6 +155,7 @@ type Replica struct {
 	tree         *tree.Tree
 	endHistory   endHistory
 	isUploadOnly bool
+	isMetered    bool
 	// upstream is the session of the tree's upstream edge, or nil.
 	upstream *Session
 
@@ -370,9 +371,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.checkLiveness(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
-		if now.Sub(s.offer.sentAt) >= announceInterval {
-			s.sendAnnouncement(now)
-		}
+		s.checkAnnouncement(now)
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
 		}

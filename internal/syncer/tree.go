@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -67,7 +66,7 @@ func (s *Session) setEdgeInput() {
 		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(), NeedsPing: s.fetch.NeedsPing(),
 		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
 		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().BlockCount,
-		Load:        s.driver.Link.GetLoad(),
+		Load:        s.driver.Link.GetLoad(), IsMetered: s.isMetered(), IsLate: s.offer.latest.IsLate,
 	}
 }
 
@@ -181,9 +180,7 @@ func (r *Replica) SetUploadOnly(isUploadOnly bool) {
 	}
 	r.isUploadOnly = isUploadOnly
 	r.tree.SetUploadOnly(isUploadOnly)
-	for _, s := range r.sessions {
-		s.abort(errors.New("reconnecting in another sync mode"))
-	}
+	r.abortForSyncMode()
 }
 
 // ForgetNetwork discards the timeouts that the node has learned on its previous network.

@@ -214,6 +214,9 @@ func (p *Planner) SetReport(link *Link, report tree.Report) {
 	if link.report, link.hasReport = report, true; !report.IsSuspect {
 		link.suspectTime = time.Time{}
 	}
+	if !p.isRelay() && link.isRelay() {
+		p.relays.isMetered = report.IsMetered
+	}
 	if !p.isRelay() && (link.isRelay() || hasLeafChanged) {
 		p.config.Wake()
 	}

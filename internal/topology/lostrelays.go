@@ -29,7 +29,7 @@ func (p *Planner) redialLostRelays(relays []*Link, now time.Time) {
 		isBack := link != nil && link.state == linkOpen && (link.hasReport || now.Sub(link.startTime) >= relayWarmUpDuration)
 		return isBack || !now.Before(expiryTime)
 	})
-	canBridge := slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsLocalUploadOnly })
+	canBridge := p.getRelayTarget(relays, now) > 1 && slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsLocalUploadOnly })
 	isNewRound := len(schedule.lossExpiryTimes) > 0 && canBridge && p.isDue(schedule.nextLostDialTime, now)
 	if isNewRound {
 		schedule.nextLostDialTime = now.Add(slowRedialDelay)

@@ -186,7 +186,7 @@ func (p *Planner) refreshMembers(links linkSet, now time.Time) {
 		candidates = links.tablets
 	}
 	// A long interval chosen while relays were up must not outlast them. A lost relay may return at another address.
-	hasLostRelay := len(links.relays) < relayLinkTarget && slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool {
+	hasLostRelay := len(links.relays) < p.getRelayTarget(links.relays, now) && slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool {
 		return entry.isRelay() && entry.failureCount > 0 && p.linksByName[entry.name] == nil
 	})
 	if latest := now.Add(slowRedialDelay); (hasLostRelay || p.IsWithoutRelay(now)) && schedule.nextTime.After(latest) {
@@ -201,7 +201,7 @@ func (p *Planner) refreshMembers(links linkSet, now time.Time) {
 		limit = slowRedialDelay
 	}
 	interval := p.computeBackoff(planInterval, limit, schedule.requestCount)
-	if !p.isRelay() && len(links.relays) >= relayLinkTarget && schedule.requestCount >= startupRefreshCount {
+	if !p.isRelay() && len(links.relays) >= p.getRelayTarget(links.relays, now) && schedule.requestCount >= startupRefreshCount {
 		interval = p.addJitter(limit)
 	}
 	schedule.nextTime = now.Add(interval)

@@ -142,7 +142,7 @@ func (p *Planner) Plan(now time.Time) time.Time {
 	p.probeSilentLinks(now)
 	switch {
 	case p.config.IsStatic:
-		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isSeed })
+		p.planSeedLinks(links.relays, now)
 	case p.isRelay():
 		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isSeed || entry.isRelay() })
 		p.shedLoad(links, now)

@@ -34,6 +34,8 @@ const (
 )
 
 type relaySchedule struct {
+	// isMetered is this tablet's mode, as of the last report about a relay.
+	isMetered bool
 	// dialCount counts a tablet's dials since it last had enough relays.
 	dialCount    int
 	lastDialTime time.Time
@@ -71,22 +73,23 @@ func (l *Link) getLoad(now time.Time) tree.Load {
 	}
 }
 
-// planRelayLinks keeps a tablet at relayLinkTarget links. It disconnects one only while that many others are up.
+// planRelayLinks keeps a tablet at the links of getRelayTarget. It disconnects one only while that many others are up.
 func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 	for _, link := range relays {
 		link.driver.SetLoad(link.getLoad(now))
 	}
 	p.redialLostRelays(relays, now)
+	target := p.getRelayTarget(relays, now)
 	stayingCount := countMatching(relays, func(link *Link) bool { return !link.isLeaving(now) })
-	if len(relays) <= relayLinkTarget && !slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsSuspect }) {
-		p.dialRelays(0, max(1, relayLinkTarget-stayingCount), now)
+	if len(relays) <= target && !slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsSuspect }) {
+		p.dialRelays(0, max(1, target-stayingCount), now)
 		return
 	}
-	if len(relays) <= relayLinkTarget && !slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsOverdue && !link.report.IsSuspect }) {
+	if len(relays) <= target && !slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsOverdue && !link.report.IsSuspect }) {
 		p.dialSpareRelay(now)
 	}
-	if stayingCount < relayLinkTarget {
-		p.dialRelays(len(relays), relayLinkTarget-stayingCount, now)
+	if stayingCount < target {
+		p.dialRelays(len(relays), target-stayingCount, now)
 		return
 	}
 	p.cancelSearch()
@@ -102,7 +105,7 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 			cmp.Compare(computeCost(a.status, a.report.MinRoundTrip), computeCost(b.status, b.report.MinRoundTrip)),
 		)
 	})
-	for _, link := range relays[relayLinkTarget:] {
+	for _, link := range relays[target:] {
 		// A relay that dialled this tablet has it as a seed. One that knows no other relay learns of them from this tablet.
 		if link.IsOutbound() && !link.report.IsBridge && !p.isLost(link.peer.Name) {
 			p.disconnectLink(link, now)

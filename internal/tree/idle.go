@@ -135,7 +135,7 @@ func (e *Edge) wakeIfActive(now time.Time) {
 func (e *Edge) getSilence(now time.Time) time.Duration {
 	switch {
 	case !e.isIdle():
-		return min(now.Sub(e.LastReceived), now.Sub(e.idle.since))
+		return min(now.Sub(e.LastReceived)-e.getMeteredDelay(), now.Sub(e.idle.since))
 	case e.awaitsIdlePong():
 		return now.Sub(e.idle.pingedAt)
 	case e.idle.sendsPings:

@@ -27,6 +27,8 @@ const (
 	standbyKeepaliveInterval = 5 * keepaliveInterval
 	standbySilenceTimeout    = standbyKeepaliveInterval * 5 / 2
 	pingInterval             = 3 * standbyKeepaliveInterval
+	// MeteredInterval spaces the pushes and announcements of a metered connection, and extends its keepalive interval and its timeouts.
+	MeteredInterval = 2 * keepaliveInterval
 	// A round trip above maxTrustedRoundTrip may include a stall, so it is measured again after twice that time.
 	maxTrustedRoundTrip = 500 * time.Millisecond
 )
@@ -76,7 +78,15 @@ func (e *Edge) GetLiveness(now time.Time) Liveness {
 }
 
 func (e *Edge) hasReceivedWithin(now time.Time, maxSilence time.Duration) bool {
-	return !e.HasFailed && now.Sub(e.LastReceived) <= maxSilence+2*e.liveness.roundTrip
+	return !e.HasFailed && now.Sub(e.LastReceived) <= maxSilence+2*e.liveness.roundTrip+e.getMeteredDelay()
+}
+
+// getMeteredDelay returns how much longer than on other connections both ends may be silent.
+func (e *Edge) getMeteredDelay() time.Duration {
+	if e.IsMetered && !e.isIdle() {
+		return MeteredInterval
+	}
+	return 0
 }
 
 // GetRoundTrip returns the current estimate, or 0.
@@ -169,7 +179,7 @@ func (e *Edge) Check(now time.Time) error {
 		interval = min(interval, keepaliveInterval)
 	}
 	// A new relation restarts the timeout, since the peer learns of it later.
-	silence, probeAge := min(e.getSilence(now), now.Sub(e.relationSince)), time.Duration(0)
+	silence, probeAge := min(e.getSilence(now), now.Sub(e.relationSince)-e.getMeteredDelay()), time.Duration(0)
 	if e.isProbeOpen() {
 		probeAge = now.Sub(l.probedAt)
 	}
@@ -185,7 +195,7 @@ func (e *Edge) Check(now time.Time) error {
 	case e.isIdle() && !e.IsMidFrame:
 	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
 		e.sendPing(now)
-	case now.Sub(l.lastSent) >= interval && !e.HasQueuedMessages && len(e.outbox) == 0:
+	case now.Sub(l.lastSent) >= interval+e.getMeteredDelay() && !e.HasQueuedMessages && len(e.outbox) == 0:
 		e.outbox = append(e.outbox, &wire.Keepalive{})
 	}
 	return nil

@@ -20,7 +20,7 @@ const (
 // activity, and at most once per keepaliveInterval, so that sparse writes do not cost a ping each.
 func (t *Tree) getPauseDeadline() (deadline time.Time, isPending bool) {
 	e := t.upstream
-	if t.isRelay || e == nil || !e.isRelay || e.isIdle() || e.isPausePingOpen() ||
+	if t.isRelay || e == nil || !e.isRelay || e.IsMetered || e.isIdle() || e.isPausePingOpen() ||
 		!e.LastActivity.After(e.liveness.pausePingAt) || !e.LastReceived.After(e.idle.since) {
 		return time.Time{}, false
 	}

@@ -29,6 +29,8 @@ type Report struct {
 	IsLeaf bool
 	// IsLocalUploadOnly means that this node downloads nothing, so it cannot join two trees.
 	IsLocalUploadOnly bool
+	// IsMetered and IsLate are those of Input.
+	IsMetered, IsLate bool
 	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.
 	MinRoundTrip time.Duration
 }

@@ -77,6 +77,8 @@ type Input struct {
 	IsUploadOnly bool
 	// IsFull says the same of a peer whose disk is full.
 	IsFull bool
+	// IsMetered says that the connection joins a metered tablet and a relay. IsLate is that relay's wire.Announce.IsLate.
+	IsMetered, IsLate bool
 	// IsMidFrame says that those bytes belong to a frame that is not yet complete.
 	IsMidFrame bool
 	// IsFetching says that this node has a fetch or a snapshot download open on the connection.
@@ -237,6 +239,7 @@ func (e *Edge) GetReport(now time.Time) Report {
 		IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect,
 		IsOverdue: e.isOverdue(now), IsUnfit: e.IsFull || e.IsLagging(), MinRoundTrip: e.liveness.minRoundTrip,
 		IsBridge: !e.SharesRoot() || e.isSubscribed, IsLeaf: e.IsUploadOnly || e.IsFull, IsLocalUploadOnly: e.tree.isUploadOnly,
+		IsMetered: e.IsMetered, IsLate: e.IsLate,
 	}
 }
 

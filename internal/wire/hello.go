@@ -10,7 +10,7 @@ import (
 
 // Revision tells apart the builds of one transport.Protocol that cannot sync. Raise it with each
 // incompatible change on any lane. Once a revision is released, a new feature is a Capability instead.
-const Revision = 12
+const Revision = 13
 
 // ErrRevisionMismatch ends a connection with a peer that has another Revision.
 var ErrRevisionMismatch = errors.New("peer has another revision of the protocol")
@@ -44,6 +44,8 @@ type Hello struct {
 	Release string
 	// IsUploadOnly says that the sender fetches nothing on this connection, and needs no announcement of new blocks.
 	IsUploadOnly bool
+	// IsMetered asks a relay to batch its pushes and announcements.
+	IsMetered bool
 	// Genesis is zero if the sender has no blocks, and has begun to join no dataset.
 	Genesis block.ID
 	// HasMetNoRelay says that the sender is a tablet that has seen no relay serve its dataset. Only a relay is told.
@@ -64,6 +66,7 @@ func (m *Hello) listFields() []field {
 		{8, "incarnation", makeUint(&m.IncarnationID)},
 		{10, "upload-only", makeBool(&m.IsUploadOnly)},
 		{11, "expected-bytes", makeUint(&m.ExpectedBytes)},
+		{12, "metered", makeBool(&m.IsMetered)},
 		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
 	}
 }

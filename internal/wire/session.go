@@ -73,6 +73,8 @@ type Announce struct {
 	IsFull bool
 	// LeadsToRelay says that the sender is a tablet with a relay among its subscribers, or among theirs.
 	LeadsToRelay bool
+	// IsLate tells a metered tablet that the sender, a relay, may not be getting or storing all blocks.
+	IsLate bool
 }
 
 func (m *Announce) listFields() []field {
@@ -95,6 +97,7 @@ func (m *Announce) listFields() []field {
 		{24, "state-digest", makeUint(&m.StateDigest)},
 		{25, "full", makeBool(&m.IsFull)},
 		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
+		{14, "late", makeBool(&m.IsLate)},
 		{11, "awaited-count", makeUint(&m.AwaitedCount)},
 		{12, "first-awaited", makeText(&m.AwaitedNames[0])},
 		{13, "second-awaited", makeText(&m.AwaitedNames[1])},

@@ -49,6 +49,8 @@ const (
 type Statistics struct {
 	// PayloadBytes is the delivered TCP payload, without retransmissions.
 	PayloadBytes [2]int64
+	// PacketBytes is the size of the packets of PacketCount, with their IP headers.
+	PacketBytes [2]int64
 	// PacketCount includes the DroppedCount lost ones.
 	PacketCount, DroppedCount [2]int64
 	ConnectionCount, CutCount int64
@@ -164,6 +166,7 @@ func (l *Link) forwardPacket(c *connection, direction Direction, p packet) {
 		delete(l.connections, c)
 	}
 	l.statistics.PacketCount[direction]++
+	l.statistics.PacketBytes[direction] += int64(len(p))
 	arrival, isDelivered := l.queues[direction].schedulePacket(time.Since(l.start), len(p))
 	if !isDelivered {
 		l.statistics.DroppedCount[direction]++
