@@ -140,7 +140,7 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err == nil {
+	if n.directories, err = openSubdirectories(replicaStore, n.options.DataDirectory, credentials.Role == identity.RoleRelay); err == nil {
 		err = n.openRevocations(replicaStore)
 	}
 	if err != nil {

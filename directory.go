@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/watermark"
 )
@@ -27,15 +28,17 @@ type subdirectories struct {
 	replacedNetwork                       []string
 }
 
-// openSubdirectories replaces the unreadable directories. A relay may be the only holder of a revocation, so it fails instead of replacing those.
+// openSubdirectories replaces the unreadable directories. A relay may be the only holder of a revocation, so it fails instead
+// of replacing its network directory until its revocations are in their control file.
 // Without its watermark, a node cannot rule out a rollback, and recovers.
-func openSubdirectories(replicaStore *store.Store, isRelay bool) (paths subdirectories, err error) {
+func openSubdirectories(replicaStore *store.Store, dataDirectory string, isRelay bool) (paths subdirectories, err error) {
 	for name, path := range map[string]*string{partialDirectoryName: &paths.partial, segmentDirectoryName: &paths.segments, watermark.DirectoryName: &paths.watermark} {
 		if *path, err = replicaStore.OpenDisposableDirectory(name); err != nil {
 			return paths, err
 		}
 	}
-	paths.network, paths.replacedNetwork, err = replicaStore.OpenRetainedDirectory(store.NetworkDirectoryName, !isRelay)
+	_, controlError := fileutil.Disk.Stat(control.ListPaths(fileutil.Disk, filepath.Join(dataDirectory, control.DirectoryName), revocation.RecordName)[1])
+	paths.network, paths.replacedNetwork, err = replicaStore.OpenRetainedDirectory(store.NetworkDirectoryName, !isRelay || controlError == nil)
 	if errors.Is(err, store.ErrUnreadableDirectory) {
 		err = fmt.Errorf("this relay could admit a revoked device: %w, and repeat \"dagkv fleet revoke\" for each name in revoked.txt", err)
 	}

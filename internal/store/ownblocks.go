@@ -194,6 +194,12 @@ func (r unmergedRun) getSpan() journal.Span {
 	return journal.Span{Writer: r.GetWriter(), First: r.mergedCount + 1, Last: r.Last.Dot.Sequence}
 }
 
+// IngestMergeable is Ingest for the blocks of a journal. It stages none, since their author may be unable to send their ancestors.
+// They have no source, since their author has not merged them either.
+func (s *Store) IngestMergeable(p *pack.Pack, now time.Time) (IngestResult, error) {
+	return s.ingestRemote(p, ingestOrigin{skipsStaging: true}, now)
+}
+
 // MergeJournal durably merges each block of the journal whose parents are merged. It may be repeated.
 func (s *Store) MergeJournal() error {
 	errNoParent := errors.New("the block has an unmerged parent")
@@ -204,7 +210,7 @@ func (s *Store) MergeJournal() error {
 	generation := s.View().Generation
 	for _, run := range unmerged {
 		if err := s.visitSpan(run.getSpan(), func(p *pack.Pack) error {
-			result, err := s.ingestRemote(p, ingestOrigin{skipsStaging: true}, s.options.Now())
+			result, err := s.IngestMergeable(p, s.options.Now())
 			if err == nil && result.Merged+result.Duplicates < p.Len() {
 				return errNoParent // Every later block of the run descends from it.
 			}

@@ -159,9 +159,9 @@ func (s *Store) readSpace() Space {
 }
 
 func (s *Store) publishSpace(space Space) Space {
-	if previous := s.space.latest.Swap(&space); previous != nil && previous.GetLevel() > space.GetLevel() {
+	if previous := s.space.latest.Swap(&space); previous != nil && previous.GetLevel() != space.GetLevel() {
 		s.background.requestValueCopy()
-		s.background.requestMaintenance() // The sweep waits for space.
+		s.background.requestMaintenance() // The sweep waits for space, and the copies of staged blocks yield theirs.
 	}
 	return space
 }

@@ -141,13 +141,20 @@ func (s *successor) HasReissuedOrphans() bool {
 func (s *successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation
 	err := change()
-	if ids := s.prunedIDs; len(ids) > 0 && s.GetLatestView().Horizon.End > 0 {
-		s.prunedIDs, err = nil, errors.Join(err, s.MarkPruned(ids))
+	if len(s.prunedIDs) > 0 && s.GetLatestView().Horizon.End > 0 {
+		err = errors.Join(err, s.MarkPruned(s.prunedIDs))
 	}
-	if err != nil {
+	if s.prunedIDs = nil; err != nil {
 		return err
 	}
 	return s.syncGeneration(generation)
+}
+
+func (s *successor) AddPrunedIDs(ids []block.ID) error {
+	return s.RunDurably(func() error {
+		s.prunedIDs = append(s.prunedIDs, ids...)
+		return nil
+	})
 }
 
 // Merge needs no admission for a whole log, whose files are removed in turn. On a full disk it still classifies the blocks, for a peer's confirmation.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 func TestRetiredIndexIsRemovedOnceItsValuesAreCarried(t *testing.T) {
@@ -116,4 +117,40 @@ func TestRestartDoesNotPostponeTheWarningAboutAnUnreadableRetiredFile(t *testing
 		relay.close()
 	}
 	relay.open()
+}
+
+func TestFullDiskWithoutAStoreUploadsItsJournal(t *testing.T) {
+	t.Parallel()
+	for _, isRelay := range []bool{true, false} {
+		network := newTestNetwork(t)
+		peer, tablet := network.addNode("peer", isRelay), network.addNode("writer", false)
+		tablet.author = tablet.name
+		peer.write("pruned", 50)
+		tablet.copyLog(peer)
+		tablet.pruneLog()
+		tablet.write("offline", 3)
+		tablet.close()
+		tablet.open()
+		tablet.writeLarge("large", smallReserveBytes/2)
+		disk := tablet.moveToSmallDisk()
+		tablet.close()
+		requireNoError(t, errors.Join(disk.RemoveAll("data/index"), disk.RemoveAll("data/log")))
+		disk.fill(0)
+		tablet.skipsGenesis = true
+		tablet.open()
+		tablet.SetSeedsTried()
+		network.redialFor(10*time.Second, tablet, peer)
+		if count := tablet.store.View().Replication.UnreplicatedCount; count > 0 || !peer.hasKey("offline/2") || !peer.hasKey("large") {
+			t.Fatalf("%d blocks are unreplicated with isRelay = %t, expected that the peer has every write", count, isRelay)
+		}
+		// Only the confirmation of a relay frees the journal.
+		if !isRelay {
+			disk.foreignBytes = 0
+		}
+		disk.foreignBytes = max(0, disk.foreignBytes-smallReserveBytes*3/2)
+		network.redialFor(time.Minute, tablet, peer)
+		if tablet.State() != StateReady || !tablet.hasKey("large") || tablet.store.GetLoss() != (store.Loss{}) {
+			t.Fatalf("State = %v and GetLoss = %+v with isRelay = %t, expected a ready tablet with its writes", tablet.State(), tablet.store.GetLoss(), isRelay)
+		}
+	}
 }

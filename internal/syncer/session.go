@@ -87,6 +87,7 @@ type Session struct {
 	gaps              gapState
 	confirm           confirmState
 	counts            countState
+	journalUpload     journalUpload
 	backlog           backlogMeter
 	deliveries        deliveryCounter
 	device            deviceSession
@@ -221,7 +222,7 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 			return nil, false, err
 		}
 		if !more && !s.sender.IsSending() {
-			more = s.stepSnapshot(now) || s.serveFill(now)
+			more = s.stepSnapshot(now) || s.serveFill(now) || s.uploadJournal(now)
 		}
 	}
 	if s.sender.IsSending() {

@@ -144,6 +144,12 @@ func (d *Sender) StartRepair(request *wire.Repair) {
 	d.host.Queue(&wire.RepairRefused{})
 }
 
+// StartJournalPack starts p, which is decoded and from the journal, while IsSending is false.
+func (d *Sender) StartJournalPack(p *pack.Pack) {
+	d.current = d.encodePack(&pack.Shared{Pack: p}, nil)
+	d.current.start.IsJournal = true
+}
+
 // StartChunk starts a snapshot chunk, while IsSending is false. isRepeatable says that the next connection would produce the same.
 func (d *Sender) StartChunk(chunk []byte, isRepeatable bool, partials []wire.Partial) {
 	d.current = d.newOutgoing(nil, chunk, isRepeatable, partials)

@@ -26,6 +26,7 @@ const (
 	PurposeRepair
 	PurposeSnapshot
 	PurposeFill
+	PurposeJournal
 )
 
 func getPurpose(start *wire.PackStart) Purpose {
@@ -36,6 +37,8 @@ func getPurpose(start *wire.PackStart) Purpose {
 		return PurposeRepair
 	case start.IsFill:
 		return PurposeFill
+	case start.IsJournal:
+		return PurposeJournal
 	default:
 		return PurposeFetch
 	}

@@ -20,7 +20,9 @@ type PackStart struct {
 	Offset int
 	// IsRepair and IsFill mark the replies to Repair and Fill, which are not part of a fetch.
 	IsRepair, IsFill bool
-	Data             []byte
+	// IsJournal marks blocks that their author has not merged, and sends without a request.
+	IsJournal bool
+	Data      []byte
 }
 
 // IsResumable reports whether the receiver should save a prefix of the payload.
@@ -32,6 +34,7 @@ func (m *PackStart) listFields() []field {
 		{2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)},
 		{3, "repair", makeBool(&m.IsRepair)},
 		{4, "fill", makeBool(&m.IsFill)},
+		{5, "journal", makeBool(&m.IsJournal)},
 	}
 }
 

@@ -101,6 +101,9 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	if isLoss && !r.isLeftover && !entry.wasCarried && err == nil {
 		err = successor.RecordLoss(blockCount)
 	}
+	if areHolesMerged && len(entry.heads) > 0 && !r.isLeftover && len(r.indexes) == 1 && err == nil {
+		err = r.carryPrunedIDs(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -116,6 +119,18 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	hasEveryBlock := entry.hasHeads && !slices.Contains(entry.heads, block.Ref{}) && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
 	r.isCarried, r.isIndexSafe = true, r.isIndexSafe || !r.isIndexUnreadable || hasEveryBlock
 	return nil
+}
+
+// carryPrunedIDs lets the successor, which has merged the holes, recognise this device's pruned blocks by their CIDs.
+func (r *retiredStore) carryPrunedIDs(ctx context.Context) error {
+	var batch []block.ID
+	err := state.VisitIntactPrunedIDs(r.watchIndex(r.indexes[0]), r.logStart, func(id block.ID) (err error) {
+		if batch = append(batch, id); len(batch) == pack.MaxBlocks {
+			batch, err = nil, r.set.successor.AddPrunedIDs(batch)
+		}
+		return errors.Join(err, ctx.Err())
+	})
+	return errors.Join(err, r.set.successor.AddPrunedIDs(batch))
 }
 
 func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, hasSkippedDamage bool, err error) {

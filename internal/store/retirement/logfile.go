@@ -38,8 +38,8 @@ type logFile struct {
 	wasSpaceLow bool
 	// tips are the unsafe blocks without an unsafe child in the file.
 	tips tipSet
-	// end is the log position after the last block.
-	end uint64
+	// start is the log position of the first block, and end follows the last one.
+	start, end uint64
 }
 
 // tipSet follows the childless blocks of packs in topological order.
@@ -147,7 +147,9 @@ func (f *logFile) merge(ctx context.Context, successor Successor) error {
 					next.firstParents = append(next.firstParents, p.GetLink(int(parent)).Ref())
 				}
 			}
-			next.tips.addUnsafe(p.Pack, statuses)
+			if next.tips.addUnsafe(p.Pack, statuses); next.end == 0 {
+				next.start = p.First
+			}
 			next.end, isJournaled = max(next.end, p.Range().End), isJournaled || slices.Contains(statuses, StatusJournaled)
 			return err
 		})

@@ -51,6 +51,8 @@ type Successor interface {
 	CarryVersions(versions []state.IntactVersion) (carriedCount int, err error)
 	// CarryJournal is Carry for the unmerged blocks of the journal, durably.
 	CarryJournal() error
+	// AddPrunedIDs durably records that the merged blocks include ids.
+	AddPrunedIDs(ids []block.ID) error
 	// RecordLoss durably reports that a block which the retired store had merged is gone.
 	RecordLoss(carriedCount int) error
 	// HasReissuedOrphans reports whether an earlier release has written its own orphans again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -26,6 +27,8 @@ type retiredStore struct {
 	entries []string
 	files   []*logFile
 	indexes []layout.Directory
+	// logStart is the first log position that this run has read.
+	logStart uint64
 	// hasUnlistedFiles says that the listing of a directory has failed.
 	hasUnlistedFiles bool
 
@@ -40,7 +43,7 @@ type retiredStore struct {
 
 // listFiles starts again from the content of the disk.
 func (r *retiredStore) listFiles() error {
-	*r = retiredStore{set: r.set, generation: r.generation, directory: r.directory, isLeftover: r.isLeftover}
+	*r = retiredStore{set: r.set, generation: r.generation, directory: r.directory, isLeftover: r.isLeftover, logStart: math.MaxUint64}
 	names, err := r.listDirectory(r.directory)
 	current, findError := recovery.FindReplaceable(r.directory, layout.IndexDirectoryName)
 	if r.isLeftover {
@@ -136,7 +139,11 @@ func (r *retiredStore) mergeNextFile(ctx context.Context) (hasMerged bool, err e
 	if index < 0 {
 		return false, nil
 	}
-	return true, r.files[index].merge(ctx, r.set.successor)
+	file := r.files[index]
+	if err = file.merge(ctx, r.set.successor); file.end > 0 {
+		r.logStart = min(r.logStart, file.start)
+	}
+	return true, err
 }
 
 func (r *retiredStore) scheduleUnmergedFiles() {

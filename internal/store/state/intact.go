@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -33,6 +34,20 @@ func IsDerivedFromLog(directory layout.Directory, end uint64) bool {
 		return entry.IsInstalled() || entry.Position >= end
 	})
 	return !isRefuted && (hasAllHistory || hasAllVersions)
+}
+
+// VisitIntactPrunedIDs calls visit for the blocks that the closed index in directory still knows by ID, below log position end or without a position.
+func VisitIntactPrunedIDs(directory layout.Directory, end uint64, visit func(block.ID) error) (err error) {
+	for _, prefix := range []byte{keyspace.PrunedBlock, keyspace.Position} {
+		entries := index.NewIntactIterator(directory.FS, []string{directory.Path}, []byte{prefix})
+		for err == nil && entries.Next() {
+			if !entries.IsDeleted && len(entries.Key) == 1+len(block.ID{}) && (prefix == keyspace.PrunedBlock || codec.NewReader(entries.Value).Uint() < end) {
+				err = visit(block.ID(entries.Key[1:]))
+			}
+		}
+		err = errors.Join(err, entries.Close())
+	}
+	return err
 }
 
 // IntactVersion is a version in a closed index.
