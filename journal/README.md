@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Control files](control-files.md)
 - [Damaged and full disks](damage.md)
 - [One recovery path](retirement.md)
+- [The last lost writes of the storage](storage-faults.md)
 - [Disks that never fill for good](disk-space.md)
 - [The only copy of a write](second-copies.md)
 - [Which of my writes has nobody else?](outbox.md)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -153,4 +154,21 @@ func TestFullDiskWithoutAStoreUploadsItsJournal(t *testing.T) {
 			t.Fatalf("State = %v and GetLoss = %+v with isRelay = %t, expected a ready tablet with its writes", tablet.State(), tablet.store.GetLoss(), isRelay)
 		}
 	}
+}
+
+func TestPurgeOfAnotherKeyHidesNoValueOfARetiredIndex(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, relay := network.addNode("tablet", false), network.addNode("relay", true)
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "older")
+	tablet.pruneLog()
+	relay.deleteKey("other")
+	if network.runPurgers(2*testTombstoneRetention + time.Minute); relay.store.View().Purges.CollectedEnd == 0 {
+		t.Fatal("the relay has collected no purge")
+	}
+	relay.pruneLog()
+	tablet.skipsGenesis = true
+	tablet.restartWithRebuild()
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the relay has the value", func() bool { return relay.hasKey("older") })
 }
