@@ -47,7 +47,7 @@ These are the faults of commit 47eee03 in the salvage, the confirmations, full d
 | A rebuild reorders the outbox | `TestWithdrawalAfterARebuildIncludesAllWriters` |
 | An unmerged retained version counts as purged | `TestPurgeOfAnotherKeyHidesNoValueOfARetiredIndex` |
 | The values of a retained index are not salvaged | `TestValuesOfARetainedIndexAreSalvaged` |
-| An index that does not open, or a low disk, strands a backlog | `unopened_index_strands_offline_backlog`, `rebuild_strands_offline_backlog`, `TestFullDiskWithoutAStoreUploadsItsJournal` |
+| An index that does not open, or a low disk, strands a backlog | `unopened_index_strands_offline_backlog`, `rebuild_strands_offline_backlog`, `full_disk_strands_journal`, `TestFullDiskWithoutAStoreUploadsItsJournal` |
 | Kept blocks get their second copy late | Carriers replace kept blocks, and are in the journal: `TestIndexThatDoesNotOpenKeepsTheWritesOfADrop` |
 | A damaged log needs twice the size of the staged blocks | `TestRebuildOnAFullDiskKeepsOwnStagedBlocks` |
 | `drop-staged` keeps an imported own write | `drop_staged_keeps_imported_writes` |
