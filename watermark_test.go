@@ -86,6 +86,21 @@ func TestRollbackInPlaceIsDetectedOffline(t *testing.T) {
 	}
 }
 
+// A crash within watermarkInterval of a write leaves the earlier watermark, which a restore in place keeps. The directory then equals
+// that of a crash before the write, so only a peer can detect the restore. The test moves the watermark aside during the write instead.
+func TestCopyAfterTheLastWatermarkIsDetectedByAPeer(t *testing.T) {
+	fleet, relay, directory := newOfflineTablet(t)
+	image, watermarkPath, keptPath := t.TempDir(), filepath.Join(directory, watermark.DirectoryName), directory+"-watermark"
+	requireNoError(t, os.CopyFS(image, os.DirFS(directory)))
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, os.Rename(watermarkPath, keptPath))
+	requireNoError(t, relay.WaitForBlock(newTestContext(t), putValue(t, tablet, "own", "new").Block))
+	waitForDevice(t, relay, "tablet", "has announced the write", func(device dagkv.FleetDevice) bool { return device.LagBlocks == 0 })
+	requireNoError(t, errors.Join(tablet.Close(), os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(image)),
+		os.RemoveAll(watermarkPath), os.Rename(keptPath, watermarkPath)))
+	requireValue(t, fleet.openReady("tablet", identity.RoleTablet, relay), "own", "new")
+}
+
 func TestRunningNodeRaisesItsWatermark(t *testing.T) {
 	fleet, _, directory := newOfflineTablet(t)
 	tablet := fleet.open("tablet", identity.RoleTablet)

@@ -61,6 +61,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A block that nobody has](lost-blocks.md)
 - [When may a replaced disk serve?](replaced-disks.md)
 - [Contact rows in place of the upload barrier](contact-rows.md)
+- [Backward reads that the contact rows had left](row-faults.md)
 - [Detecting a rollback without a peer](rollback-detection.md)
 
 ## The network

@@ -21,6 +21,8 @@ An executable model of them had passed 40,000 seeds before this code was written
 
 ## What the model did not cover
 
+[Later fixes](row-faults.md) have changed the answers about entry numbers, disk images and failed saves.
+
 | Question | Decision |
 |---|---|
 | Where does a relay keep 4,000 rows? | In its device table, not in the control file. A control file is written whole, four times, so each hello would have cost about 1 MB. The table is saved by record, is part of a backup, and already has gossip. A relay commits a tablet's rows to the log before that tablet's first block, which makes them durable in the right order without another fsync. |

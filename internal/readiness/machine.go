@@ -18,8 +18,6 @@ const maxRecoveriesPerRun = 2
 type Durable struct {
 	State State
 	Epoch uint64
-	// IncarnationID is 0 on a disk that has just been restored or rebuilt.
-	IncarnationID uint64
 }
 
 // Config configures a Machine.
@@ -63,6 +61,9 @@ type Machine struct {
 	phase  Phase
 	// current has the state that peers and clients see, and saved the one on disk.
 	current, saved Durable
+	incarnationID  uint64
+	// hasSaved is false until the first RecordSaved of a run that has not started ready.
+	hasSaved bool
 	// remembered is the highest mark of an earlier run.
 	remembered Mark
 	// shownHeads is Record.ShownHeads while nothing contradicts it. hasShownHeads says that they are merged.
@@ -102,29 +103,30 @@ func NewMachine(config Config, table *Table) *Machine {
 		config.State = StateJoining
 	}
 	config.ForceReady = config.ForceReady && config.State != StateReady
-	m := &Machine{config: config, table: table, current: config.Durable, recovery: makeRecovery()}
+	m := &Machine{config: config, table: table, current: config.Durable, saved: config.Durable, recovery: makeRecovery()}
 	if config.State == StateReady {
-		m.phase, m.current.IncarnationID = PhaseReady, config.Record.IncarnationID
+		// A start in a recovery draws an incarnation, since the disk may be an image whose incarnation has served since.
+		m.phase, m.incarnationID, m.hasSaved = PhaseReady, config.Record.IncarnationID, true
 	} else if !table.owner.IsRelay {
 		// A relay has lost the marks and rows of the fleet with its index.
 		m.shownHeads = config.Record.ShownHeads
 	}
-	if m.current.IncarnationID == 0 || m.current.IncarnationID != config.Record.IncarnationID {
-		m.drawIncarnation()
-	}
-	// The record alone has the incarnation of a ready device.
-	if m.saved = config.Durable; config.State == StateReady {
-		m.saved = m.current
+	if m.incarnationID == 0 {
+		m.DrawIncarnation()
 	}
 	m.ObserveMark(config.Record.Mark)
 	m.ObserveMark(table.GetMark(table.owner.Name))
 	return m
 }
 
-func (m *Machine) drawIncarnation() {
-	digest := computeDigest(codec.AppendUints(appendText(nil, m.table.owner.Name), m.config.RunID, m.config.Record.IncarnationID, m.current.IncarnationID))
-	m.current.IncarnationID = max(1, uint64(uint32(digest)))
+// DrawIncarnation makes the earlier sessions of this device those of a lost incarnation.
+func (m *Machine) DrawIncarnation() {
+	digest := computeDigest(codec.AppendUints(appendText(nil, m.table.owner.Name), m.config.RunID, m.config.Record.IncarnationID, m.incarnationID))
+	m.incarnationID = max(1, uint64(uint32(digest)))
 }
+
+// GetIncarnationID returns the ID of the current incarnation.
+func (m *Machine) GetIncarnationID() uint64 { return m.incarnationID }
 
 // GetPhase returns the result of the last Update.
 func (m *Machine) GetPhase() Phase { return m.phase }
@@ -160,7 +162,7 @@ func (m *Machine) ObserveMark(mark Mark) {
 	}
 	if m.phase == PhaseReady && m.isRolledBack() && !m.config.ForceReady && !defect.IsEnabled(defect.NoRollbackCheck) {
 		m.phase, m.current.State = PhaseContacting, StateRecovering
-		m.drawIncarnation()
+		m.DrawIncarnation()
 	}
 }
 
@@ -177,12 +179,12 @@ func (m *Machine) GetUnsaved() (Durable, bool) {
 	if m.phase == PhaseSaving || m.phase == PhaseReady && m.config.ForceReady && m.isRolledBack() {
 		next.State, next.Epoch = StateReady, max(m.current.Epoch, m.remembered.Epoch, m.minEpoch)+1
 	}
-	return next, next != m.saved || m.phase == PhaseSaving
+	return next, next != m.saved || !m.hasSaved || m.phase == PhaseSaving
 }
 
 // RecordSaved reports that a result of GetUnsaved is durable. It takes effect unless that result has changed since.
 func (m *Machine) RecordSaved(saved Durable) {
-	m.saved = saved
+	m.saved, m.hasSaved = saved, true
 	if next, _ := m.GetUnsaved(); next == saved && saved.State == StateReady {
 		if m.recoveredRunID != m.remembered.RunID {
 			m.recoveredRunID, m.recoveryCount = m.remembered.RunID, 0
@@ -267,7 +269,7 @@ func (m *Machine) listTargets() (targets []*target) {
 
 // ListAwaited returns the relays and holders that delay readiness, sorted. While a source delivers, heads that are being fetched delay nothing.
 func (m *Machine) ListAwaited() []string {
-	if m.phase > PhaseWaiting || !m.needsWait() {
+	if m.phase > PhaseAwaitingWrites || !m.needsWait() {
 		return nil
 	}
 	isDelivering := slices.ContainsFunc(m.catchUp.sources, func(s *source) bool { return s.progress < ProgressUnreachable && !s.isAbsent(m.updatedAt) })
@@ -299,7 +301,7 @@ func (m *Machine) Update(input Input) (sourceQuestions []Question, request Reque
 		m.hasShownHeads = progress == ProgressReached
 	}
 	if sourceQuestions = m.catchUp.update(input, m.table.owner, &m.tags); m.needsWait() {
-		m.wait.update(m.table, m.current.IncarnationID, input.CheckHeads, &m.tags)
+		m.wait.update(m.table, m.incarnationID, input.CheckHeads, &m.tags)
 		request = m.wait.takeRequest(input, m.table.rows)
 	}
 	m.phase = m.computePhase(input)

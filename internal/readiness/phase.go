@@ -20,13 +20,15 @@ const (
 	PhaseWaiting
 	// PhaseRestoringWrites waits for the device's own unmerged writes to be merged again.
 	PhaseRestoringWrites
+	// PhaseAwaitingWrites waits for the relays and holders that restore writes too. It follows PhaseRestoringWrites, so that no two devices wait for each other.
+	PhaseAwaitingWrites
 	// PhaseSaving waits for the ready state and the new epoch to be durable.
 	PhaseSaving
 	PhaseReady
 )
 
 func (p Phase) String() string {
-	return [...]string{"contacting", "catching up", "waiting", "restoring writes", "saving", "ready"}[p]
+	return [...]string{"contacting", "catching up", "waiting", "restoring writes", "awaiting writes", "saving", "ready"}[p]
 }
 
 func (m *Machine) computePhase(input Input) Phase {
@@ -37,10 +39,12 @@ func (m *Machine) computePhase(input Input) Phase {
 		return PhaseContacting
 	case input.MergedCount == 0 || !m.catchUp.isComplete(input.Now, !m.isNew() || defect.IsEnabled(defect.JoinRecoveringPeer), m.acceptsGap):
 		return PhaseCatchingUp
-	case m.needsWait() && !m.wait.isComplete() || input.OwnBlocksOnPeers > 0:
+	case m.needsWait() && !m.wait.hasAllHeads() || input.OwnBlocksOnPeers > 0:
 		return PhaseWaiting
 	case input.IsRestoringWrites:
 		return PhaseRestoringWrites
+	case m.needsWait() && !m.wait.isComplete():
+		return PhaseAwaitingWrites
 	}
 	return PhaseSaving
 }

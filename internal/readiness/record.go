@@ -18,8 +18,10 @@ type Record struct {
 	IsReady bool
 	// ShownHeads, unless it is nil, covers all that the device has shown. It is set from a clean stop until the device serves again.
 	ShownHeads []block.Ref
-	// IncarnationID is 0 in a released record. LastNumber is that of its row.
-	IncarnationID, LastNumber uint64
+	// IncarnationID is 0 in a released record.
+	IncarnationID uint64
+	// RunID and lastNumber are those of this run's row, and are not encoded.
+	RunID, lastNumber uint64
 	// Rows and SavedHeads are empty on a relay.
 	Rows       []DeviceRows
 	SavedHeads SavedHeads
@@ -28,28 +30,35 @@ type Record struct {
 // SetShownHeads takes heads, unless they are too many.
 func (r *Record) SetShownHeads(heads []block.Ref) { r.ShownHeads = limitHeads(heads) }
 
-// Peer describes the other end of a session.
-type Peer struct {
-	Incarnation
-	IsRelay bool
+// AddEntries returns the tablet's rows with an entry for each of peers, in the row of this run and in place of its incarnation's earlier ones.
+func (r *Record) AddEntries(set *RowSet, peers []Peer) DeviceRows {
+	rows, id := set.GetRows(r.Name), RowID{r.IncarnationID, r.RunID}
+	var changed []Row
+	for _, row := range rows.Rows {
+		if row.IncarnationID == id.IncarnationID && row.RowID != id {
+			changed = append(changed, row.removeEntries(peers...))
+		}
+	}
+	row := rows.findRow(id)
+	row.LastNumber, row.HasServed = max(row.LastNumber, r.lastNumber), row.HasServed || r.IsReady
+	for _, peer := range peers {
+		row = row.addEntry(peer)
+	}
+	r.lastNumber = row.LastNumber
+	return rows.join(append(changed, row))
 }
 
-// AddEntries returns the tablet's row with an entry for each of peers. It joins set only once r is durable with it, since no number may be used twice.
-func (r *Record) AddEntries(set *RowSet, peers []Peer) DeviceRows {
-	row := set.GetRows(r.Name).FindRow(r.IncarnationID)
-	row.LastNumber, row.HasServed = max(row.LastNumber, r.LastNumber), row.HasServed || r.IsReady
-	for _, peer := range peers {
-		row = row.addEntry(peer.Incarnation, peer.IsRelay)
-	}
-	r.LastNumber = row.LastNumber
-	row.Entries = row.Entries[max(0, len(row.Entries)-maxEntriesPerDevice):]
-	return DeviceRows{Owner: r.Name, Rows: []Row{row}}
+// HasForeignNumbers reports whether a clone of this process has added entries to its row in rows, since the last call or AddEntries.
+func (r *Record) HasForeignNumbers(rows DeviceRows) bool {
+	previous := r.lastNumber
+	r.lastNumber = max(previous, rows.findRow(RowID{r.IncarnationID, r.RunID}).LastNumber)
+	return r.lastNumber > previous
 }
 
 // Encode returns the form of r on disk. Later releases may append fields.
 func (r *Record) Encode() []byte {
 	data := AppendMark(appendText(nil, r.Name), r.Mark)
-	data = codec.AppendUints(codec.AppendBool(codec.AppendBool(data, r.IsRenamed), r.IsReady), r.IncarnationID, r.LastNumber, uint64(len(r.Relays)))
+	data = codec.AppendUints(codec.AppendBool(codec.AppendBool(data, r.IsRenamed), r.IsReady), r.IncarnationID, uint64(len(r.Relays)))
 	for _, name := range r.Relays {
 		data = appendText(data, name)
 	}
@@ -64,7 +73,7 @@ func (r *Record) Encode() []byte {
 func DecodeRecord(data []byte) (Record, error) {
 	reader := codec.NewReader(data)
 	record := Record{Name: readText(reader), Mark: ReadMark(reader), IsRenamed: reader.Bool(), IsReady: reader.Bool()}
-	record.IncarnationID, record.LastNumber, record.Relays = reader.Uint(), reader.Uint(), readRelays(reader)
+	record.IncarnationID, record.Relays = reader.Uint(), readRelays(reader)
 	record.ShownHeads, record.SavedHeads = readHeads(reader), readSavedHeads(reader)
 	for range reader.Count(reader.Len()) {
 		record.Rows = append(record.Rows, ReadDeviceRows(reader))

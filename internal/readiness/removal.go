@@ -26,11 +26,12 @@ type Removal struct {
 
 // RemovalInput is what the replica knows at one moment.
 type RemovalInput struct {
-	Now           time.Time
-	IncarnationID uint64
-	IsReady       bool
-	SavedHeads    *SavedHeads
-	CurrentHeads  []block.Ref
+	Now time.Time
+	// RowID is that of this run.
+	RowID
+	IsReady      bool
+	SavedHeads   *SavedHeads
+	CurrentHeads []block.Ref
 	// Witnesses are in the order of preference. A tablet among them has been sent this node's entry for it.
 	Witnesses []Witness
 	// IsConnected reports whether a session with peer may be open.
@@ -67,7 +68,9 @@ func (r *Remover) ChooseRemovals(set *RowSet, input RemovalInput) (witnessIndex 
 	entries := sortEntryIDs(slices.Collect(maps.Keys(ended)))
 	for offset := range input.Witnesses {
 		witnessIndex = (r.attemptCount + offset) % len(input.Witnesses)
-		accepted := slices.DeleteFunc(slices.Clone(entries), func(id EntryID) bool { return !acceptsWitness(set.owner, ended[id], input.Witnesses[witnessIndex]) })
+		accepted := slices.DeleteFunc(slices.Clone(entries), func(id EntryID) bool {
+			return !acceptsWitness(set.owner, ended[id], id.RowID == input.RowID, input.Witnesses[witnessIndex])
+		})
 		if len(accepted) > 0 {
 			r.nextAttempt = input.Now.Add(min(minRemovalInterval<<min(r.attemptCount, 8), maxRemovalInterval))
 			r.attemptCount++
@@ -97,8 +100,11 @@ func listEndedContacts(set *RowSet, input RemovalInput) map[EntryID]Contact {
 	return ended
 }
 
-func acceptsWitness(owner Identity, contact Contact, witness Witness) bool {
+func acceptsWitness(owner Identity, contact Contact, isOfThisRun bool, witness Witness) bool {
 	switch {
+	case contact.Subject.Name == UnknownPeerName || contact.Subject.Name == owner.Name && !owner.IsRelay && !isOfThisRun:
+		// The disk may be an image that lacks the end of that session. A connected relay would have reported the rollback.
+		return witness.IsRelay && witness.Name != ""
 	case !witness.IsRelay:
 		// The subject's entry for that tablet then replaces this one.
 		return !owner.IsRelay && contact.Subject.Name == owner.Name
@@ -111,8 +117,8 @@ func acceptsWitness(owner Identity, contact Contact, witness Witness) bool {
 func (r *Remover) groupByHeads(owner Identity, input RemovalInput, entries []EntryID, contacts map[EntryID]Contact) (removals []Removal) {
 	var unsaved []EntryID
 	for _, id := range entries {
-		_, peer := getEnds(contacts[id], owner.Name)
-		if heads := input.SavedHeads.FindHeads(peer.ID); heads != nil {
+		own, peer := getEnds(contacts[id], owner.Name)
+		if heads := input.SavedHeads.FindHeads(peer.ID); heads != nil && own.ID == input.IncarnationID {
 			removals = append(removals, Removal{[]EntryID{id}, heads})
 		} else {
 			unsaved = append(unsaved, id)

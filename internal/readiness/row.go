@@ -12,6 +12,8 @@ const (
 	maxEntriesPerDevice = 512
 	// maxEmptyRows limits the rows of one device that only keep an outdated copy from restoring their entries.
 	maxEmptyRows = 8
+	// UnknownPeerName stands for the peers of the entries that have exceeded maxEntriesPerDevice. No device's name has a no-break space.
+	UnknownPeerName = "unknown\u00a0tablets"
 )
 
 // Incarnation is a device from one loss of its disk to the next.
@@ -21,21 +23,41 @@ type Incarnation struct {
 	ID uint64
 }
 
-// Entry records a session of the row's owner with Peer. Number is unique in the row.
-type Entry struct {
-	Peer    Incarnation
-	IsRelay bool
-	Number  uint64
+// PeerRole says which end of a session is the subject of its entry.
+type PeerRole uint8
+
+// The roles of a peer.
+const (
+	// RoleHolder is a tablet that records the session in its own row too.
+	RoleHolder PeerRole = iota
+	RoleRelay
+	// RoleSubject is a tablet that may have no entry for the session, as before its upgrade.
+	RoleSubject
+)
+
+// Peer describes the other end of a session.
+type Peer struct {
+	Incarnation
+	Role PeerRole
 }
 
-// Row has the unconfirmed sessions of one incarnation of a tablet, as an observed-remove set.
+// Entry records a session of the row's owner with Peer. Number is unique in the row.
+type Entry struct {
+	Peer
+	Number uint64
+}
+
+// RowID identifies a row of one device. Each run numbers its entries in a row of its own, since a disk image would repeat a saved counter.
+type RowID struct{ IncarnationID, RunID uint64 }
+
+// Row has the unconfirmed sessions of one run of a tablet, as an observed-remove set.
 type Row struct {
-	IncarnationID uint64
+	RowID
 	// LastNumber is the highest Entry.Number that the row has ever had.
 	LastNumber uint64
 	// Entries are ordered by Number.
 	Entries []Entry
-	// HasServed says that the incarnation has been ready. It stands for the mark of a tablet that has never met a relay.
+	// HasServed says that the device has been ready. It stands for the mark of a tablet that has never met a relay.
 	HasServed bool
 }
 
@@ -45,17 +67,16 @@ type Contact struct {
 	IsSubjectRelay  bool
 }
 
-// makeContact makes the peer the subject if that is a relay, and otherwise the owner. Two tablets each record their session.
 func makeContact(owner Incarnation, entry Entry) Contact {
-	if entry.IsRelay {
-		return Contact{Subject: entry.Peer, Holder: owner, IsSubjectRelay: true}
+	if entry.Role == RoleHolder {
+		return Contact{Subject: owner, Holder: entry.Incarnation}
 	}
-	return Contact{Subject: owner, Holder: entry.Peer}
+	return Contact{Subject: entry.Incarnation, Holder: owner, IsSubjectRelay: entry.Role == RoleRelay}
 }
 
 // join omits the entries that either row has removed: those up to its LastNumber that it lacks.
 func (r Row) join(other Row) Row {
-	joined := Row{IncarnationID: r.IncarnationID, LastNumber: max(r.LastNumber, other.LastNumber), HasServed: r.HasServed || other.HasServed}
+	joined := Row{RowID: r.RowID, LastNumber: max(r.LastNumber, other.LastNumber), HasServed: r.HasServed || other.HasServed}
 	for _, entry := range r.Entries {
 		if entry.Number > other.LastNumber || slices.Contains(other.Entries, entry) {
 			joined.Entries = append(joined.Entries, entry)
@@ -69,28 +90,34 @@ func (r Row) join(other Row) Row {
 	return joined
 }
 
+// removeEntries returns the row without the entries for peers.
+func (r Row) removeEntries(peers ...Peer) Row {
+	r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(entry Entry) bool { return slices.Contains(peers, entry.Peer) })
+	return r
+}
+
 // addEntry replaces the entry for peer, since the end of the new session covers that of the previous one.
-func (r Row) addEntry(peer Incarnation, isRelay bool) Row {
+func (r Row) addEntry(peer Peer) Row {
+	r = r.removeEntries(peer)
 	r.LastNumber++
-	r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(entry Entry) bool { return entry.Peer == peer })
-	r.Entries = append(r.Entries, Entry{peer, isRelay, r.LastNumber})
+	r.Entries = append(r.Entries, Entry{peer, r.LastNumber})
 	return r
 }
 
 func (r Row) appendEncoding(data []byte) []byte {
-	data = codec.AppendUints(codec.AppendBool(data, r.HasServed), r.IncarnationID, r.LastNumber, uint64(len(r.Entries)))
+	data = codec.AppendUints(codec.AppendBool(data, r.HasServed), r.IncarnationID, r.RunID, r.LastNumber, uint64(len(r.Entries)))
 	for _, entry := range r.Entries {
-		data = codec.AppendBool(codec.AppendUints(appendText(data, entry.Peer.Name), entry.Peer.ID, entry.Number), entry.IsRelay)
+		data = codec.AppendUints(appendText(data, entry.Name), entry.ID, uint64(entry.Role), entry.Number)
 	}
 	return data
 }
 
 func readRow(reader *codec.Reader) Row {
 	const maxNumber = 1 << 62
-	row, previousNumber := Row{HasServed: reader.Bool(), IncarnationID: reader.Uint(), LastNumber: reader.Uint()}, uint64(0)
+	row, previousNumber := Row{HasServed: reader.Bool(), RowID: RowID{reader.Uint(), reader.Uint()}, LastNumber: reader.Uint()}, uint64(0)
 	for range reader.Count(maxEntriesPerDevice) {
-		entry := Entry{Peer: Incarnation{readText(reader), reader.Uint()}, Number: reader.Uint(), IsRelay: reader.Bool()}
-		if entry.Peer.Name == "" || entry.Number <= previousNumber {
+		entry := Entry{Peer{Incarnation{readText(reader), reader.Uint()}, PeerRole(reader.Count(int(RoleSubject)))}, reader.Uint()}
+		if entry.Name == "" || entry.Number <= previousNumber {
 			reader.Failf("entry %d of a row has no name, or is out of order", entry.Number)
 		}
 		row.Entries, previousNumber = append(row.Entries, entry), entry.Number
@@ -101,7 +128,7 @@ func readRow(reader *codec.Reader) Row {
 	return row
 }
 
-// DeviceRows are the rows of all incarnations of one tablet, which always travel together. Its slices are never modified.
+// DeviceRows are the rows of all runs of one tablet, which always travel together. Its slices are never modified.
 type DeviceRows struct {
 	Owner string
 	Rows  []Row
@@ -109,44 +136,84 @@ type DeviceRows struct {
 	IsStored bool
 }
 
-// FindRow returns an empty row for an unknown incarnation.
-func (d DeviceRows) FindRow(incarnationID uint64) Row {
-	if index := d.findIndex(incarnationID); index >= 0 {
+// findRow returns an empty row for an unknown id.
+func (d DeviceRows) findRow(id RowID) Row {
+	if index := d.findIndex(id); index >= 0 {
 		return d.Rows[index]
 	}
-	return Row{IncarnationID: incarnationID}
+	return Row{RowID: id}
 }
 
-func (d DeviceRows) findIndex(incarnationID uint64) int {
-	return slices.IndexFunc(d.Rows, func(row Row) bool { return row.IncarnationID == incarnationID })
+func (d DeviceRows) findIndex(id RowID) int {
+	return slices.IndexFunc(d.Rows, func(row Row) bool { return row.RowID == id })
 }
 
-// join returns the rows in the order of their last changes. hasOverflow says that it has removed the oldest entries to fit the limit.
-func (d DeviceRows) join(rows []Row) (joined DeviceRows, hasOverflow bool) {
-	joined = DeviceRows{Owner: d.Owner, Rows: slices.Clone(d.Rows)}
+// HasEntry reports whether any row of incarnationID has an entry for peer.
+func (d DeviceRows) HasEntry(incarnationID uint64, peer Peer) bool {
+	return slices.ContainsFunc(d.Rows, func(row Row) bool {
+		return row.IncarnationID == incarnationID && slices.ContainsFunc(row.Entries, func(entry Entry) bool { return entry.Peer == peer })
+	})
+}
+
+// join returns the rows in the order of their last changes.
+func (d DeviceRows) join(rows []Row) DeviceRows {
+	joined := DeviceRows{Owner: d.Owner, Rows: slices.Clone(d.Rows)}
 	for _, row := range rows {
-		index := joined.findIndex(row.IncarnationID)
+		index := joined.findIndex(row.RowID)
 		if index >= 0 {
 			previous := joined.Rows[index]
-			if row = previous.join(row); row.LastNumber == previous.LastNumber && len(row.Entries) == len(previous.Entries) {
+			if row = previous.join(row); row.LastNumber == previous.LastNumber && len(row.Entries) == len(previous.Entries) && row.HasServed == previous.HasServed {
 				continue
 			}
 			joined.Rows = slices.Delete(joined.Rows, index, index+1)
 		}
 		joined.Rows = append(joined.Rows, row)
 	}
-	entryCount, emptyCount := 0, 0
-	for index := len(joined.Rows) - 1; index >= 0; index-- {
-		row := &joined.Rows[index]
-		excess := max(0, entryCount+len(row.Entries)-maxEntriesPerDevice)
-		row.Entries, hasOverflow = row.Entries[excess:], hasOverflow || excess > 0
-		if entryCount += len(row.Entries); len(row.Entries) == 0 {
-			if emptyCount++; emptyCount > maxEmptyRows {
-				joined.Rows = slices.Delete(joined.Rows, index, index+1)
+	joined.Rows = limitEmptyRows(limitEntries(joined.Rows))
+	return joined
+}
+
+// limitEmptyRows modifies rows. It removes the oldest empty ones, whose HasServed passes to the next.
+func limitEmptyRows(rows []Row) []Row {
+	for {
+		var emptyIndexes []int
+		for index, row := range rows {
+			if len(row.Entries) == 0 {
+				emptyIndexes = append(emptyIndexes, index)
 			}
 		}
+		if len(emptyIndexes) <= maxEmptyRows {
+			return rows
+		}
+		oldest, next := emptyIndexes[0], emptyIndexes[1]
+		rows[next].HasServed = rows[next].HasServed || rows[oldest].HasServed
+		rows = slices.Delete(rows, oldest, oldest+1)
 	}
-	return joined, hasOverflow
+}
+
+// limitEntries modifies rows if they exceed maxEntriesPerDevice. It replaces their older half with a row of a lost incarnation
+// that names UnknownPeerName, so that a recovery waits for more than it needs, and never for less.
+func limitEntries(rows []Row) []Row {
+	entryCount := 0
+	for _, row := range rows {
+		entryCount += len(row.Entries)
+	}
+	if entryCount <= maxEntriesPerDevice {
+		return rows
+	}
+	var summary Row
+	for index := range rows {
+		row := &rows[index]
+		summary.RunID, summary.HasServed = computeDigest(row.appendEncoding(codec.AppendUints(nil, summary.RunID))), summary.HasServed || row.HasServed
+		for ; len(row.Entries) > 0 && entryCount > maxEntriesPerDevice/2; row.Entries, entryCount = row.Entries[1:], entryCount-1 {
+			peer := Peer{Incarnation{Name: UnknownPeerName}, RoleSubject}
+			if row.Entries[0].Role == RoleHolder {
+				peer.Role = RoleHolder
+			}
+			summary = summary.addEntry(peer)
+		}
+	}
+	return append(rows, summary)
 }
 
 // computeDigest covers neither the order of the rows nor the empty ones, in which two nodes may differ for ever.
@@ -176,12 +243,19 @@ func (d DeviceRows) HasTablet() bool {
 	return d.hasContact(func(contact Contact) bool { return !contact.IsSubjectRelay })
 }
 
+// HasOverflow reports whether any entry names UnknownPeerName.
+func (d DeviceRows) HasOverflow() bool {
+	return d.hasContact(func(contact Contact) bool {
+		return contact.Subject.Name == UnknownPeerName || contact.Holder.Name == UnknownPeerName
+	})
+}
+
 // ListRelays returns the relays that the entries name.
 func (d DeviceRows) ListRelays() (names []string) {
 	for _, row := range d.Rows {
 		for _, entry := range row.Entries {
-			if entry.IsRelay {
-				names = append(names, entry.Peer.Name)
+			if entry.Role == RoleRelay {
+				names = append(names, entry.Name)
 			}
 		}
 	}

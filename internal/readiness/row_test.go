@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 )
 
 func newRowSet(name string, isRelay bool) *RowSet {
@@ -31,10 +32,10 @@ func TestRowsJoinAsObservedRemoveSets(t *testing.T) {
 			set, peerID := sets[random.IntN(len(sets))], random.Uint64N(5)
 			switch entries := set.listEntryIDs(); random.IntN(3) {
 			case 0:
-				sets[0].Join(record.AddEntries(sets[0], []Peer{{Incarnation: Incarnation{"peer", peerID}}}), true)
-				numbersByPeer[peerID] = record.LastNumber
+				sets[0].Join(record.AddEntries(sets[0], []Peer{{Incarnation: Incarnation{"peer", peerID}}}))
+				numbersByPeer[peerID] = record.lastNumber
 			case 1:
-				set.Join(sets[random.IntN(len(sets))].GetRows("owner"), true)
+				set.Join(sets[random.IntN(len(sets))].GetRows("owner"))
 			default:
 				removed := entries[:min(1, len(entries))]
 				set.RemoveEntries(removed)
@@ -47,11 +48,11 @@ func TestRowsJoinAsObservedRemoveSets(t *testing.T) {
 		}
 		var expected []EntryID
 		for _, number := range numbersByPeer {
-			expected = append(expected, EntryID{Incarnation{"owner", 1}, number})
+			expected = append(expected, EntryID{"owner", RowID{IncarnationID: 1}, number})
 		}
 		for _, set := range sets {
 			for _, other := range sets {
-				set.Join(other.GetRows("owner"), true)
+				set.Join(other.GetRows("owner"))
 			}
 			if entries := set.listEntryIDs(); !slices.Equal(entries, sortEntryIDs(expected)) {
 				t.Fatalf("seed %d: %s has %v, expected %v", seed, set.owner.Name, entries, expected)
@@ -61,45 +62,88 @@ func TestRowsJoinAsObservedRemoveSets(t *testing.T) {
 }
 
 func makeRows(owner string, incarnationID uint64, peers ...string) DeviceRows {
-	row := Row{IncarnationID: incarnationID}
+	row := Row{RowID: RowID{IncarnationID: incarnationID}}
 	for _, peer := range peers {
-		row = row.addEntry(Incarnation{peer, 1}, false)
+		row = row.addEntry(Peer{Incarnation{peer, 1}, RoleHolder})
 	}
 	return DeviceRows{Owner: owner, Rows: []Row{row}}
 }
 
-func TestRowSetIsBoundedAndReportsAnOverflow(t *testing.T) {
+func TestRestartsDoNotHideThatATabletHasServed(t *testing.T) {
+	var rows DeviceRows
+	for runID := range uint64(3 * maxEmptyRows) {
+		rows = rows.join([]Row{{RowID: RowID{1, runID}, HasServed: runID == 0}})
+	}
+	if len(rows.Rows) != maxEmptyRows || !slices.ContainsFunc(rows.Rows, func(row Row) bool { return row.HasServed }) {
+		t.Errorf("rows = %v, expected %d, one of them with HasServed", rows.Rows, maxEmptyRows)
+	}
+}
+
+func TestFullRowSetRefusesFurtherDevices(t *testing.T) {
 	set := newRowSet("tablet", false)
-	for number := range maxCarriedDevices + 1 {
-		set.Join(makeRows(fmt.Sprint("other ", number), 1, "peer"), true)
+	for number := range RelayCapacity {
+		rows := makeRows(fmt.Sprint("other ", number), 1, "peer")
+		if err := set.CheckCapacity(rows.Owner); err != nil || !set.Join(rows) {
+			t.Fatalf("the set has dropped the rows of %s, with the error %v", rows.Owner, err)
+		}
 	}
-	for incarnationID := range uint64(2 * maxEntriesPerDevice) {
-		set.Join(makeRows("tablet", incarnationID, "peer"), true)
+	if set.CheckCapacity("further") == nil || set.CheckCapacity("other 0") != nil || set.CheckCapacity("tablet") != nil {
+		t.Error("the full set accepts a further device, or refuses a known one or its owner")
 	}
-	rows := set.GetRows("tablet").Rows
-	if len(set.byOwner) != maxCarriedDevices+1 || len(rows) != maxEntriesPerDevice+maxEmptyRows || set.CountOverflows() != 1+maxEntriesPerDevice {
-		t.Errorf("the set has %d devices, %d own rows and %d overflows", len(set.byOwner), len(rows), set.CountOverflows())
+}
+
+// Two copies overflow independently, and exchange their rows at random.
+func TestOverflowLeavesAnEntryForEverySession(t *testing.T) {
+	for seed := range uint64(5) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		sets := []*RowSet{newRowSet("first", true), newRowSet("second", true)}
+		var added []Row
+		for number := range uint64(3 * maxEntriesPerDevice) {
+			row := Row{RowID: RowID{1, number}}.addEntry(Peer{Incarnation{fmt.Sprint("peer ", number), 1}, PeerRole(random.IntN(3))})
+			added = append(added, row)
+			index := random.IntN(2)
+			if sets[index].Join(DeviceRows{Owner: "owner", Rows: []Row{row}}); random.IntN(20+100*int(seed)) == 0 {
+				sets[1-index].Join(sets[index].GetRows("owner"))
+			}
+		}
+		for round := range 6 {
+			sets[round%2].Join(sets[1-round%2].GetRows("owner"))
+		}
+		reader := codec.NewReader(sets[0].GetRows("owner").AppendEncoding(nil))
+		rows := ReadDeviceRows(reader)
+		if reader.Err() != nil || rows.computeDigest() != sets[1].GetRows("owner").computeDigest() {
+			t.Fatalf("seed %d: the copies differ, or exceed the limits: %v", seed, reader.Err())
+		}
+		for _, row := range added {
+			unknown := Peer{Incarnation{Name: UnknownPeerName}, RoleSubject}
+			if row.Entries[0].Role == RoleHolder {
+				unknown.Role = RoleHolder
+			}
+			if !rows.HasEntry(1, row.Entries[0].Peer) && !rows.HasEntry(0, unknown) {
+				t.Fatalf("seed %d: nothing stands for the entry %v", seed, row.Entries[0])
+			}
+		}
 	}
 }
 
 func TestTabletCarriesRowsUntilARelayHasStoredThatVersion(t *testing.T) {
 	gateway, relay := newRowSet("gateway", false), newRowSet("relay", true)
-	gateway.Join(makeRows("inner", 1, "first"), true)
-	gateway.Join(makeRows("neighbour", 1, "gateway"), true)
+	gateway.Join(makeRows("inner", 1, "first"))
+	gateway.Join(makeRows("neighbour", 1, "gateway"))
 	storeRows := func() {
 		for _, rows := range gateway.ListCarried() {
-			relay.Join(rows, true)
+			relay.Join(rows)
 			relay.MarkStored(rows)
 		}
 	}
 	countAfterReply := func() int {
-		gateway.Join(relay.GetRows("inner"), true)
-		gateway.Join(relay.GetRows("neighbour"), true)
+		gateway.Join(relay.GetRows("inner"))
+		gateway.Join(relay.GetRows("neighbour"))
 		gateway.DropStored()
 		return len(gateway.byOwner)
 	}
 	storeRows()
-	gateway.Join(makeRows("inner", 1, "first", "second"), true)
+	gateway.Join(makeRows("inner", 1, "first", "second"))
 	if count := countAfterReply(); count != 2 {
 		t.Fatalf("the gateway has the rows of %d devices after an outdated reply, expected 2", count)
 	}
@@ -141,7 +185,7 @@ func TestRecordSurvivesItsEncoding(t *testing.T) {
 	heads := []block.Ref{{ID: block.ID{1}, Dot: block.Dot{Writer: 1 << 50, Sequence: 2}}}
 	record := Record{
 		Name: "tablet", Mark: servedMark, Relays: []string{"relay"}, IsRenamed: true, IsReady: true, ShownHeads: heads,
-		IncarnationID: 5, LastNumber: 2, Rows: []DeviceRows{makeRows("tablet", 5, "first", "second")},
+		IncarnationID: 5, Rows: []DeviceRows{makeRows("tablet", 5, "first", "second")},
 	}
 	record.SavedHeads.SetDefault(heads)
 	record.SavedHeads.EndSession(3, heads)
@@ -167,7 +211,7 @@ func TestWitnessOfAnEntry(t *testing.T) {
 		{"neighbour", withTablet, Witness{"third", false}, false},
 		{"neighbour", withTablet, Witness{"", true}, true},
 	} {
-		if acceptsWitness(Identity{Name: test.ownName}, test.contact, test.witness) != test.isAccepted {
+		if acceptsWitness(Identity{Name: test.ownName}, test.contact, true, test.witness) != test.isAccepted {
 			t.Errorf("unexpected result for %+v", test)
 		}
 	}

@@ -2,17 +2,17 @@ package readiness
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
 )
 
-const (
-	// maxCarriedDevices limits the devices whose rows a ready tablet keeps. A relay, or a tablet that recovers, keeps up to RelayCapacity.
-	maxCarriedDevices = 1024
-	// MaxSelectedNames limits RowSelection.NameHashes.
-	MaxSelectedNames = 8192
-)
+// MaxSelectedNames limits RowSelection.NameHashes.
+const MaxSelectedNames = 8192
+
+// ErrTooManyRows refuses the rows of a further device. The blocks that follow those rows must be refused too.
+var ErrTooManyRows = fmt.Errorf("this node has the contact rows of %d devices, which is the limit", RelayCapacity)
 
 // RowSet has the rows that a node knows. A relay has those of the fleet. A tablet has those that name it, and carries
 // any others until a relay has stored them.
@@ -22,8 +22,7 @@ type RowSet struct {
 	// changed has the devices whose rows have changed, or become stored, since TakeChanges.
 	changed map[string]bool
 	// onChange tells the device table, which saves the rows.
-	onChange      func(*knownRows)
-	overflowCount uint64
+	onChange func(*knownRows)
 }
 
 type knownRows struct {
@@ -33,7 +32,8 @@ type knownRows struct {
 
 // EntryID identifies an entry in all rows.
 type EntryID struct {
-	Owner  Incarnation
+	Owner string
+	RowID
 	Number uint64
 }
 
@@ -45,30 +45,24 @@ func (s *RowSet) GetRows(owner string) DeviceRows {
 	return DeviceRows{Owner: owner}
 }
 
-// CountOverflows returns how often the set has dropped entries to stay within its limits.
-func (s *RowSet) CountOverflows() uint64 { return s.overflowCount }
-
 // Join adds rows from a peer or from disk, and reports whether they had an entry that the set lacked.
-func (s *RowSet) Join(received DeviceRows, isReady bool) (hasNewEntry bool) {
-	capacity := RelayCapacity
-	if isReady && !s.owner.IsRelay {
-		capacity = maxCarriedDevices
-	}
+func (s *RowSet) Join(received DeviceRows) (hasNewEntry bool) {
 	previous := s.GetRows(received.Owner)
-	if s.byOwner[received.Owner] == nil && len(s.byOwner) >= capacity && received.Owner != s.owner.Name {
-		s.overflowCount++
-		return false
-	}
-	joined, hasOverflow := previous.join(received.Rows)
-	if hasOverflow {
-		s.overflowCount++
-	}
+	joined := previous.join(received.Rows)
 	// A relay vouches only for its own disk.
 	joined.IsStored = !s.owner.IsRelay && received.IsStored && joined.computeDigest() == received.computeDigest()
 	s.replace(joined)
 	return slices.ContainsFunc(joined.Rows, func(row Row) bool {
-		return len(row.Entries) > 0 && row.Entries[len(row.Entries)-1].Number > previous.FindRow(row.IncarnationID).LastNumber
+		return len(row.Entries) > 0 && row.Entries[len(row.Entries)-1].Number > previous.findRow(row.RowID).LastNumber
 	})
+}
+
+// CheckCapacity precedes a Join of a peer's rows of owner.
+func (s *RowSet) CheckCapacity(owner string) error {
+	if s.byOwner[owner] == nil && len(s.byOwner) >= RelayCapacity && owner != s.owner.Name {
+		return ErrTooManyRows
+	}
+	return nil
 }
 
 func (s *RowSet) replace(rows DeviceRows) {
@@ -97,12 +91,11 @@ func (s *RowSet) MarkStored(saved DeviceRows) {
 // RemoveEntries removes those of entries that the set still has.
 func (s *RowSet) RemoveEntries(entries []EntryID) {
 	for _, id := range entries {
-		rows := s.GetRows(id.Owner.Name)
-		row := rows.FindRow(id.Owner.ID)
+		rows := s.GetRows(id.Owner)
+		row := rows.findRow(id.RowID)
 		if index := slices.IndexFunc(row.Entries, func(entry Entry) bool { return entry.Number == id.Number }); index >= 0 {
 			row.Entries = slices.Delete(slices.Clone(row.Entries), index, index+1)
-			joined, _ := rows.join([]Row{row})
-			s.replace(joined)
+			s.replace(rows.join([]Row{row}))
 		}
 	}
 }
@@ -125,7 +118,7 @@ func (s *RowSet) iterateContacts() iter.Seq2[EntryID, Contact] {
 			for _, row := range known.Rows {
 				owner := Incarnation{known.Owner, row.IncarnationID}
 				for _, entry := range row.Entries {
-					if !yield(EntryID{owner, entry.Number}, makeContact(owner, entry)) {
+					if !yield(EntryID{known.Owner, row.RowID, entry.Number}, makeContact(owner, entry)) {
 						return
 					}
 				}
@@ -136,7 +129,7 @@ func (s *RowSet) iterateContacts() iter.Seq2[EntryID, Contact] {
 
 func sortEntryIDs(entries []EntryID) []EntryID {
 	slices.SortFunc(entries, func(a, b EntryID) int {
-		return cmp.Or(cmp.Compare(a.Owner.Name, b.Owner.Name), cmp.Compare(a.Owner.ID, b.Owner.ID), cmp.Compare(a.Number, b.Number))
+		return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.IncarnationID, b.IncarnationID), cmp.Compare(a.RunID, b.RunID), cmp.Compare(a.Number, b.Number))
 	})
 	return entries
 }
@@ -192,8 +185,8 @@ func (s *RowSet) FindSite(tablets []string) (site map[string]bool, isComplete bo
 		site[name], isComplete = true, isComplete && (index >= len(tablets) || s.byOwner[name] != nil)
 		for _, row := range s.GetRows(name).Rows {
 			for _, entry := range row.Entries {
-				if !entry.IsRelay {
-					pending = append(pending, entry.Peer.Name)
+				if entry.Role != RoleRelay {
+					pending = append(pending, entry.Name)
 				}
 			}
 		}
@@ -220,18 +213,18 @@ func (s *RowSet) makeSelection(names []string) (selection RowSelection) {
 }
 
 func (s *RowSet) selectRows(nameHashes []uint64) map[*knownRows]bool {
-	isNamed, isSubjectNamed, selected := make(map[uint64]bool), make(map[string]bool), make(map[*knownRows]bool)
+	isNamed, isSubjectNamed, selected := make(map[uint64]bool), map[string]bool{UnknownPeerName: true}, make(map[*knownRows]bool)
 	for _, hash := range nameHashes {
 		isNamed[hash] = true
 	}
-	hasNamedRelay := func(contact Contact) bool {
-		if _, found := isSubjectNamed[contact.Subject.Name]; !found && contact.IsSubjectRelay {
+	hasNamedSubject := func(contact Contact) bool {
+		if _, found := isSubjectNamed[contact.Subject.Name]; !found {
 			isSubjectNamed[contact.Subject.Name] = isNamed[hashName(contact.Subject.Name)]
 		}
 		return isSubjectNamed[contact.Subject.Name]
 	}
 	for _, known := range s.byOwner {
-		if isNamed[known.nameHash] || known.hasContact(hasNamedRelay) {
+		if isNamed[known.nameHash] || known.hasContact(hasNamedSubject) {
 			selected[known] = true
 		}
 	}
@@ -277,7 +270,7 @@ func (e *RowExchange) RecordReceived(rows DeviceRows) {
 }
 
 func (e *RowExchange) recordShared(owner string, version rowVersion) {
-	if e.shared == nil || len(e.shared) > 2*maxCarriedDevices {
+	if e.shared == nil || len(e.shared) > RelayCapacity {
 		e.shared = make(map[string]rowVersion)
 	}
 	e.shared[owner] = version
@@ -302,12 +295,13 @@ func (e *RowExchange) TakeChanged(set *RowSet, owners []string) (list []DeviceRo
 // takeRows reports whether the peer needs known, which then counts as sent.
 func (e *RowExchange) takeRows(set *RowSet, known *knownRows) bool {
 	isLostPeer := func(device Incarnation) bool { return device.Name == e.Peer.Name && device.ID != e.Peer.ID }
+	isPeerRow := func(row Row) bool { return row.IncarnationID == e.Peer.ID }
 	version, isNeeded := e.shared[known.Owner]
 	if isNeeded {
 		isNeeded = version.digest != known.digest || known.IsStored && !version.isStored
 	} else {
 		// A new incarnation learns of the earlier ones, also if their rows are empty.
-		isNeeded = !set.owner.IsRelay && (!known.IsStored || known.Owner == set.owner.Name) || known.Owner == e.Peer.Name && known.findIndex(e.Peer.ID) < 0 ||
+		isNeeded = !set.owner.IsRelay && (!known.IsStored || known.Owner == set.owner.Name) || known.Owner == e.Peer.Name && !slices.ContainsFunc(known.Rows, isPeerRow) ||
 			known.hasContact(func(contact Contact) bool { return isLostPeer(contact.Subject) || isLostPeer(contact.Holder) })
 	}
 	if isNeeded {

@@ -13,7 +13,7 @@ const (
 	MaxSavedHeads = 1024
 )
 
-// SavedHeads has a tablet's heads from the end of its last session with each incarnation. A history only grows, so later
+// SavedHeads has the heads of one incarnation of a tablet from the end of its last session with each incarnation. A history only grows, so later
 // heads may always stand for earlier ones. A nil list stands for the current heads. Its slices are never modified.
 type SavedHeads struct {
 	// openPeerIDs are the incarnations whose sessions have not ended.
@@ -63,7 +63,7 @@ func (h *SavedHeads) EndAllSessions(heads []block.Ref) {
 	}
 }
 
-// SetDefault takes the heads at readiness, which cover the sessions of the lost incarnations, and those that have ended since.
+// SetDefault takes the heads at readiness, which cover the sessions that have ended before.
 func (h *SavedHeads) SetDefault(heads []block.Ref) { h.ended, h.defaultHeads = nil, limitHeads(heads) }
 
 // FindHeads returns heads that cover the default, and the last session with each of peerIDs.

@@ -85,7 +85,7 @@ func NewTable(owner Identity, saved [][]byte) *Table {
 		if e := t.addEntry(device.Name, device.IsRelay, device.IsRelay || device.Name == owner.Name); e != nil {
 			e.Mark, e.Report, e.WasRelay = device.Mark, device.Report, device.WasRelay
 			if t.updateDigest(e); len(device.Rows.Rows) > 0 {
-				t.rows.Join(device.Rows, false)
+				t.rows.Join(device.Rows)
 			}
 			if owner.IsRelay {
 				t.rows.MarkStored(device.Rows)
@@ -315,11 +315,15 @@ func (t *Table) ListAwaitableRelays() []string {
 	return names
 }
 
-// ListMetPeers returns the other devices that have a mark, with the ID of a lost incarnation.
+// ListMetPeers returns the other devices that have a mark, with the ID of a lost incarnation. A tablet has both roles, since it may have no row.
 func (t *Table) ListMetPeers() (peers []Peer) {
 	for _, e := range t.entries {
-		if e.Name != t.owner.Name && !e.Mark.IsZero() {
-			peers = append(peers, Peer{Incarnation{Name: e.Name}, e.IsRelay})
+		switch lost := (Incarnation{Name: e.Name}); {
+		case e.Name == t.owner.Name || e.Mark.IsZero():
+		case e.IsRelay:
+			peers = append(peers, Peer{lost, RoleRelay})
+		default:
+			peers = append(peers, Peer{lost, RoleHolder}, Peer{lost, RoleSubject})
 		}
 	}
 	return peers

@@ -34,13 +34,13 @@ type Question struct {
 	AmbiguousDigest block.ID
 }
 
-// FindSavedHeads returns the heads with which a device in the state current answers q, or nil for its current heads.
-// A new incarnation stands for a lost one with all that it has, until it is ready and has a default.
-func (q *Question) FindSavedHeads(current Durable, saved *SavedHeads) []block.Ref {
-	if len(q.SubjectIDs) == 0 || q.AmbiguousDigest != (block.ID{}) || q.HolderID != current.IncarnationID && current.State != StateReady {
+// FindSavedHeads returns the heads with which the owner of record answers q, or nil for its current heads.
+// Saved heads cover only the sessions of their own incarnation.
+func (q *Question) FindSavedHeads(record *Record) []block.Ref {
+	if len(q.SubjectIDs) == 0 || q.AmbiguousDigest != (block.ID{}) || q.HolderID != record.IncarnationID {
 		return nil
 	}
-	return saved.FindHeads(q.SubjectIDs...)
+	return record.SavedHeads.FindHeads(q.SubjectIDs...)
 }
 
 // Answer describes the device that has answered a Question.
@@ -49,6 +49,8 @@ type Answer struct {
 	IsRelay                   bool
 	Tag, RunID, IncarnationID uint64
 	State                     State
+	// IsRestoringWrites says that the device has writes in its journal or in a retired store that its heads do not cover yet.
+	IsRestoringWrites bool
 	// Digest covers the device's current heads.
 	Digest block.ID
 }

@@ -38,8 +38,8 @@ type wait struct {
 }
 
 type deviceStatus struct {
-	incarnationID uint64
-	isReady       bool
+	incarnationID              uint64
+	isReady, isRestoringWrites bool
 }
 
 type awaitedDevice struct {
@@ -80,7 +80,7 @@ func (w *wait) listContacts(table *Table, ownID uint64) (lostNames []string, con
 			return device.ID != ownID
 		}
 		status, found := w.statuses[device.Name]
-		return found && !status.isReady && status.incarnationID != device.ID || owner.isRevoked(device.Name)
+		return found && !status.isReady && status.incarnationID != device.ID || owner.isRevoked(device.Name) || device.Name == UnknownPeerName
 	}
 	bySubject := make(map[string][]Contact)
 	for _, contact := range table.rows.iterateContacts() {
@@ -89,6 +89,9 @@ func (w *wait) listContacts(table *Table, ownID uint64) (lostNames []string, con
 		}
 	}
 	lostNames = []string{owner.Name}
+	if len(bySubject[UnknownPeerName]) > 0 {
+		lostNames = append(lostNames, UnknownPeerName)
+	}
 	for _, relay := range table.relays {
 		if relay.Name != owner.Name && isLost(Incarnation{Name: relay.Name}) {
 			lostNames = append(lostNames, relay.Name)
@@ -159,19 +162,36 @@ func (w *wait) updateDevices(table *Table, tags *tagSource) {
 
 // recordStatus takes an answer to one of the questions of w.
 func (w *wait) recordStatus(answer Answer) {
-	status := deviceStatus{answer.IncarnationID, answer.State == StateReady}
+	status := deviceStatus{answer.IncarnationID, answer.State == StateReady, answer.IsRestoringWrites}
 	if previous, found := w.statuses[answer.Name]; !found || previous != status {
 		w.statuses[answer.Name], w.isOutdated = status, true
 	}
 }
 
-// isComplete needs an update since the last answer.
+// isRestoringWrites reports whether the last answer of d may omit blocks that it has.
+func (w *wait) isRestoringWrites(d *awaitedDevice) bool {
+	return w.statuses[d.Name].isRestoringWrites && d.hasCurrentHeads()
+}
+
+// hasAllHeads reports whether every answer is merged. The device may then restore its own writes, which other devices may await.
+// Like isComplete, it needs an update since the last answer.
+func (w *wait) hasAllHeads() bool {
+	return len(w.listDevices(func(d *awaitedDevice) bool { return d.progress != ProgressReached })) == 0
+}
+
 func (w *wait) isComplete() bool { return len(w.listPending(true)) == 0 }
 
-// listPending returns the devices without an answer, and if includesFetching those with unmerged heads, sorted.
-func (w *wait) listPending(includesFetching bool) (names []string) {
+// listPending returns the devices without a final answer, and if includesFetching those with unmerged heads.
+func (w *wait) listPending(includesFetching bool) []string {
+	return w.listDevices(func(d *awaitedDevice) bool {
+		return d.progress == ProgressUnanswered || w.isRestoringWrites(d) || includesFetching && d.progress != ProgressReached
+	})
+}
+
+// listDevices returns the names of the selected devices, sorted.
+func (w *wait) listDevices(isSelected func(*awaitedDevice) bool) (names []string) {
 	for name, d := range w.devices {
-		if d.progress == ProgressUnanswered || includesFetching && d.progress != ProgressReached {
+		if isSelected(d) {
 			names = append(names, name)
 		}
 	}
@@ -204,8 +224,12 @@ func (w *wait) takeRequest(input Input, rows *RowSet) (request Request) {
 			}
 			holders = append(holders, name)
 		}
-		if isDue || !d.isAsked {
-			request.Questions, hasNewQuestion, d.isAsked = append(request.Questions, d.makeQuestion()), hasNewQuestion || !d.isAsked, true
+		if (isDue || !d.isAsked) && name != UnknownPeerName {
+			question := d.makeQuestion()
+			if w.isRestoringWrites(d) {
+				question.AnsweredRunID = 0 // Only another answer shows the end of that.
+			}
+			request.Questions, hasNewQuestion, d.isAsked = append(request.Questions, question), hasNewQuestion || !d.isAsked, true
 		}
 	}
 	if hasNewQuestion {

@@ -9,8 +9,12 @@ import (
 
 // addEntry records a session of the incarnation 7 of owner with that of peer.
 func (d *testDevice) addEntry(owner, peer string, peerID uint64) {
-	row := d.table.rows.GetRows(owner).FindRow(7).addEntry(Incarnation{peer, peerID}, d.table.IsRelay(peer))
-	d.table.rows.Join(DeviceRows{Owner: owner, Rows: []Row{row}}, false)
+	role := RoleHolder
+	if d.table.IsRelay(peer) {
+		role = RoleRelay
+	}
+	row := d.table.rows.GetRows(owner).findRow(RowID{IncarnationID: 7}).addEntry(Peer{Incarnation{peer, peerID}, role})
+	d.table.rows.Join(DeviceRows{Owner: owner, Rows: []Row{row}})
 }
 
 func newWipedDevice(t *testing.T, isRelay bool) *testDevice {
@@ -90,6 +94,40 @@ func TestRecoveryOfARelayEndsTheWaitForItsHolders(t *testing.T) {
 	d.expectAfter(maxRequestInterval+3*time.Second, PhaseReady)
 }
 
+func TestOverflowOfOwnEntriesEndsOnlyWithForceReady(t *testing.T) {
+	d := newWipedDevice(t, false)
+	for number := range uint64(maxEntriesPerDevice + 1) {
+		d.addEntry("device", "holder", number)
+	}
+	d.answers["holder"] = ProgressReached
+	d.expectAfter(time.Minute, PhaseWaiting, UnknownPeerName)
+	d.ForceReady()
+	d.expectAfter(2*time.Second, PhaseReady)
+}
+
+// The replaced entries may have named any relay, and the remaining ones name a relay that has its disk.
+func TestTabletWithAnOverflowOfRelayEntriesIsAwaited(t *testing.T) {
+	d := newWipedDevice(t, true)
+	for number := range uint64(maxEntriesPerDevice + 1) {
+		d.addEntry("holder", "near", number)
+	}
+	d.expectAfter(time.Minute, PhaseWaiting, "holder")
+	d.answers["holder"] = ProgressReached
+	d.expectAfter(maxRequestInterval+3*time.Second, PhaseReady)
+}
+
+func TestDeviceRestoresItsWritesBeforeItAwaitsThoseOfAHolder(t *testing.T) {
+	d := newWipedDevice(t, false)
+	d.addEntry("device", "holder", 1)
+	d.statuses["holder"], d.answers["holder"] = Answer{IncarnationID: 8, State: StateRecovering, IsRestoringWrites: true}, ProgressReached
+	d.input.IsRestoringWrites = true
+	d.expectAfter(time.Minute, PhaseRestoringWrites, "holder")
+	d.input.IsRestoringWrites = false
+	d.expectAfter(time.Hour, PhaseAwaitingWrites, "holder")
+	d.statuses["holder"] = Answer{IncarnationID: 8, State: StateRecovering}
+	d.expectAfter(maxRequestInterval+3*time.Second, PhaseReady)
+}
+
 func TestNewDeviceNeedsAReadyPeer(t *testing.T) {
 	d := newTestDevice(t, false, Config{})
 	d.connect(Connection{Name: "restored", IsRelay: true, State: StateRecovering}, ProgressReached)
@@ -120,18 +158,17 @@ func TestIncarnationChangesOnlyWithTheDisk(t *testing.T) {
 		recordID uint64
 		isKept   bool
 	}{
-		"restart":               {Durable{State: StateReady}, 7, true},
-		"restart in a recovery": {Durable{State: StateRecovering, IncarnationID: 7}, 7, true},
-		"restore or salvage":    {Durable{State: StateRecovering}, 7, false},
-		"lost control file":     {Durable{State: StateReady, IncarnationID: 7}, 0, false},
+		"restart":             {Durable{State: StateReady}, 7, true},
+		"start in a recovery": {Durable{State: StateRecovering}, 7, false},
+		"lost control file":   {Durable{State: StateReady}, 0, false},
 	} {
 		d := newTestDevice(t, false, Config{Durable: test.saved, StartCount: 10, Record: Record{IncarnationID: test.recordID}})
-		if id := d.GetCurrent().IncarnationID; id == 0 || id == 7 != test.isKept {
+		if id := d.GetIncarnationID(); id == 0 || id == 7 != test.isKept {
 			t.Errorf("%s: incarnation = %d, expected that it stays 7: %t", name, id, test.isKept)
 		}
 	}
 	d := newTestDevice(t, false, Config{Durable: Durable{State: StateReady}, StartCount: 10, Record: Record{IncarnationID: 7}})
-	if d.ObserveMark(servedMark); d.GetCurrent().IncarnationID == 7 {
+	if d.ObserveMark(servedMark); d.GetIncarnationID() == 7 {
 		t.Error("a rollback has kept the incarnation")
 	}
 }

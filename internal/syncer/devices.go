@@ -159,8 +159,14 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 	if err != nil {
 		d.table.MarkAllUnsaved()
 		d.revoked.isUnsaved = true
-	} else if r.config.IsRelay && committed.Generation == d.savedGeneration {
-		r.rows.unsynced = append(r.rows.unsynced, unsyncedRows{devices, committed})
+	} else if r.config.IsRelay && destination == r.store && committed.Generation == d.savedGeneration {
+		r.rows.commits.add(r.store, func(view *store.View) {
+			for _, device := range devices {
+				if view.Generation == committed.Generation {
+					d.table.GetRowSet().MarkStored(device.Rows)
+				}
+			}
+		})
 	}
 	return err
 }

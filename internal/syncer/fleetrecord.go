@@ -32,6 +32,8 @@ type fleetRecord struct {
 	savedAt time.Time
 	// hasFailed says that the last save has failed.
 	hasFailed bool
+	// isOutdated says that the disk has kept a record without a session of this run. The run then has an incarnation that it never saves.
+	isOutdated bool
 	// hasRollbackMarker mirrors the store's marker, which exists from a restore or a reported rollback until the ready state is durable again.
 	hasRollbackMarker bool
 }
@@ -89,7 +91,7 @@ func (r *Replica) loadRecord() {
 		}
 	}
 	for _, rows := range record.Rows {
-		table.GetRowSet().Join(rows, false)
+		table.GetRowSet().Join(rows)
 	}
 	table.GetRowSet().RemoveDevices(forgotten)
 	record.Relays, record.Rows = nil, nil
@@ -117,14 +119,20 @@ func (r *Replica) saveRecord(now time.Time) {
 	if needsMarker != f.hasRollbackMarker && r.store.SetRollbackMarker(needsMarker) == nil {
 		f.hasRollbackMarker = needsMarker
 	}
-	if data != nil && (f.hasFailed || !bytes.Equal(data, f.file.Get())) {
-		r.writeRecord(now, data, isUrgent)
+	isOutdated := data != nil && (f.hasFailed || !bytes.Equal(data, f.file.Get())) && !r.writeRecord(now, data, isUrgent)
+	if len(started) == 0 {
+		return
 	}
-	if len(started) > 0 {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.startExchanges(started, ownRows)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isOutdated && !f.isOutdated && !r.config.IsRelay {
+		// The next run must not answer for these sessions with the heads of that record.
+		f.isOutdated = true
+		r.readiness.machine.DrawIncarnation()
+		r.adoptIncarnation()
+		started, ownRows = r.addEntries()
 	}
+	r.startExchanges(started, ownRows)
 }
 
 // updateRecord copies the machine's state to the record.
@@ -152,21 +160,27 @@ func (r *Replica) encodeRecord(ownRows readiness.DeviceRows) []byte {
 		record.Rows = r.devices.table.GetRowSet().ListCarried()
 	}
 	if len(ownRows.Rows) > 0 {
-		record.Rows = append(record.Rows, ownRows)
+		record.Rows = append(slices.DeleteFunc(record.Rows, func(rows readiness.DeviceRows) bool { return rows.Owner == ownRows.Owner }), ownRows)
+	}
+	if r.record.isOutdated {
+		record.IncarnationID = 0
 	}
 	return record.Encode()
 }
 
 // writeRecord removes a record that would mislead the next run, which then draws an incarnation. The node goes on, since it may have the only copy of a write.
-func (r *Replica) writeRecord(now time.Time, data []byte, isUrgent bool) {
+// It returns false if the removal has failed too.
+func (r *Replica) writeRecord(now time.Time, data []byte, isUrgent bool) bool {
 	f := &r.record
+	var removeError error
 	err := f.file.Save(data)
 	if f.hasFailed, f.savedAt = err != nil, now; err == nil {
 		err = r.store.RemoveReleasedFleetRecord()
 	} else if isUrgent {
-		err = errors.Join(err, r.store.RemoveControlFile(recordFileName), r.store.RemoveReleasedFleetRecord())
+		removeError = errors.Join(r.store.RemoveControlFile(recordFileName), r.store.RemoveReleasedFleetRecord())
 	}
-	if err != nil {
+	if err = errors.Join(err, removeError); err != nil {
 		r.logger.Debug("the fleet record is unsaved, and the write will be retried", "error", err)
 	}
+	return removeError == nil
 }

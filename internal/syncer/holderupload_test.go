@@ -17,10 +17,15 @@ func (f splitFleet) expectTabletReadyWithKey(key string) {
 	f.tablet.expectReadyWithKey(key)
 }
 
-// startSessionWith connects the tablet to neighbour for long enough that its relay hears of that.
+// startSessionWith connects the tablet to neighbour until the near relay has the entry for that session.
 func (f splitFleet) startSessionWith(neighbour *testNode) {
 	f.connect(f.tablet, neighbour)
-	f.runFor(100 * time.Millisecond)
+	f.waitForEntry(neighbour)
+}
+
+func (f splitFleet) waitForEntry(neighbour *testNode) {
+	f.t.Helper()
+	f.runUntil(time.Second, "the near relay has the tablet's entry", func() bool { return slices.Contains(f.near.listEntries(f.tablet.name), neighbour.name) })
 }
 
 func TestReplacedDiskWaitsForAnUploadAcrossARelayRestart(t *testing.T) {
@@ -250,7 +255,7 @@ func TestReplacedDiskFollowsAnUploadFromARelayThatHasNotAnswered(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newSplitFleet(t, false)
 			neighbour, uplink := f.startUploadOfShownWrites(f.far)
-			f.runFor(100 * time.Millisecond) // The near relay hears of the session with the neighbour.
+			f.waitForEntry(neighbour)
 			f.far.disconnect()
 			f.connect(f.tablet, f.near)
 			f.tablet.expectNotReadyFor(2 * time.Second)

@@ -119,7 +119,7 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 func (r *Replica) hasCaughtUp() bool {
 	phase, view := r.readiness.machine.GetPhase(), r.store.View()
 	// A node that was forced to be ready has waited for no peer.
-	return !r.isDownloading() && (phase == readiness.PhaseRestoringWrites ||
+	return !r.isDownloading() && (phase == readiness.PhaseRestoringWrites || phase == readiness.PhaseAwaitingWrites ||
 		phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.offer.hasAnnouncement && s.hasMergedLatest(view) }))
 }
 

@@ -303,7 +303,7 @@ func (r *Replica) tickSessions(now time.Time) (next time.Time, isCheckDue bool) 
 	}
 	r.lastTick = now
 	r.ownPause.update(now)
-	r.saveEndHeads()
+	r.rows.commits.run(r.store.View())
 	isCheckDue = !now.Before(r.nextCheck)
 	if (r.updateSpace(now) || r.isScheduleStale && !now.Before(r.nextSchedule)) && !isCheckDue {
 		r.updateSchedule(now)

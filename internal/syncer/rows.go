@@ -18,24 +18,12 @@ import (
 // rowDriver is guarded by Replica.mutex.
 type rowDriver struct {
 	remover readiness.Remover
-	// ending are the ended sessions whose last blocks are not yet durable.
-	ending []endingSession
-	// unsynced are the rows that this relay has committed, oldest first.
-	unsynced []unsyncedRows
-	// reportedOverflowCount is RowSet.CountOverflows at the last warning.
-	reportedOverflowCount uint64
+	// endingCounts counts the ended sessions with each incarnation whose last blocks are not yet durable.
+	endingCounts map[uint64]int
+	// commits runs the work that needs durable blocks or rows.
+	commits commitQueue
 	// lastEndAt is when a session last ended.
 	lastEndAt time.Time
-}
-
-type endingSession struct {
-	peerID uint64
-	view   *store.View
-}
-
-type unsyncedRows struct {
-	devices []readiness.SavedDevice
-	view    *store.View
 }
 
 type rowSession struct {
@@ -57,6 +45,13 @@ type rowSession struct {
 // exchangesRows is false between relays, which share rows with the device table.
 func (s *Session) exchangesRows() bool { return !s.replica.config.IsRelay || !s.peer.IsRelay }
 
+func (s *Session) getRowPeer() readiness.Peer {
+	if s.peer.IsRelay {
+		return readiness.Peer{Incarnation: s.rows.exchange.Peer, Role: readiness.RoleRelay}
+	}
+	return readiness.Peer{Incarnation: s.rows.exchange.Peer, Role: readiness.RoleHolder}
+}
+
 // recordIncarnation takes the peer's first incarnation on this session, or the one after a rollback. saveRecord must follow.
 func (s *Session) recordIncarnation(incarnationID uint64) {
 	previous := s.rows.exchange.Peer
@@ -67,25 +62,24 @@ func (s *Session) recordIncarnation(incarnationID uint64) {
 // loadRows precedes the first saveRecord. A ready tablet without a valid record, as after an upgrade, may have shared blocks with any peer that it knows.
 func (r *Replica) loadRows() {
 	record, table, heads := &r.record.current, r.devices.table, store.ListRefs(r.store.View().Heads)
-	r.record.isUrgent = true
+	r.record.isUrgent, record.RunID = true, uint64(uint32(r.config.RunID^r.config.RunID>>32))
 	if record.SavedHeads.EndAllSessions(heads); r.config.IsRelay {
 		record.SavedHeads = readiness.SavedHeads{}
 	}
 	if r.adoptIncarnation() && !r.config.IsRelay && r.State() == StateReady {
 		record.IsReady = true
 		record.SavedHeads.SetDefault(heads)
-		table.GetRowSet().Join(record.AddEntries(table.GetRowSet(), table.ListMetPeers()), true)
+		table.GetRowSet().Join(record.AddEntries(table.GetRowSet(), table.ListMetPeers()))
 	}
 }
 
 // adoptIncarnation reports whether the machine has drawn a new one.
 func (r *Replica) adoptIncarnation() bool {
-	record, incarnationID := &r.record.current, r.readiness.machine.GetCurrent().IncarnationID
+	record, incarnationID := &r.record.current, r.readiness.machine.GetIncarnationID()
 	if record.IncarnationID == incarnationID {
 		return false
 	}
-	record.IncarnationID, record.LastNumber, record.SavedHeads = incarnationID, 0, readiness.SavedHeads{}
-	r.record.isUrgent, r.rows.ending = true, nil
+	record.IncarnationID, record.SavedHeads, r.record.isUrgent = incarnationID, readiness.SavedHeads{}, true
 	r.renewEntries()
 	return true
 }
@@ -97,12 +91,12 @@ func (r *Replica) renewEntries() {
 	}
 }
 
-// addEntries returns the sessions that need an entry, and the row with those entries, for startExchanges.
+// addEntries returns the sessions that need an entry, and the rows with those entries, for startExchanges.
 func (r *Replica) addEntries() (sessions []*Session, ownRows readiness.DeviceRows) {
 	var peers []readiness.Peer
 	for _, s := range r.sessions {
 		if s.rows.needsEntry {
-			s.rows.needsEntry, sessions, peers = false, append(sessions, s), append(peers, readiness.Peer{Incarnation: s.rows.exchange.Peer, IsRelay: s.peer.IsRelay})
+			s.rows.needsEntry, sessions, peers = false, append(sessions, s), append(peers, s.getRowPeer())
 		}
 	}
 	if len(sessions) == 0 || r.config.IsRelay {
@@ -119,7 +113,8 @@ func (r *Replica) addEntries() (sessions []*Session, ownRows readiness.DeviceRow
 func (r *Replica) startExchanges(sessions []*Session, ownRows readiness.DeviceRows) {
 	set := r.devices.table.GetRowSet()
 	if len(ownRows.Rows) > 0 {
-		set.Join(ownRows, false)
+		set.Join(ownRows)
+		r.renewRemovedEntries()
 	}
 	for _, s := range sessions {
 		s.sendRows(s.rows.exchange.TakeAll(set), !r.config.IsRelay)
@@ -134,7 +129,7 @@ func (r *Replica) startExchanges(sessions []*Session, ownRows readiness.DeviceRo
 }
 
 func (s *Session) updateBlockGate() {
-	if s.rows.isStarted && (s.peer.IsRelay || s.rows.hasReceived) && !s.rows.maySendBlocks.Swap(true) {
+	if s.rows.isStarted && !s.rows.needsEntry && (s.peer.IsRelay || s.rows.hasReceived) && !s.rows.maySendBlocks.Swap(true) {
 		s.driver.Wake()
 	}
 }
@@ -174,13 +169,16 @@ func (r *Replica) sendChangedRows() {
 }
 
 // handleRows is followed by saveRecord on a tablet, and by saveReceivedRows on a relay.
-func (s *Session) handleRows(m *wire.Rows) {
+func (s *Session) handleRows(m *wire.Rows) error {
 	r := s.replica
 	if m.IncarnationID != 0 {
 		s.recordIncarnation(m.IncarnationID)
 	}
 	for _, rows := range m.Devices {
-		if r.joinRows(rows); !s.exchangesRows() {
+		if err := r.joinRows(rows); err != nil {
+			return err
+		}
+		if !s.exchangesRows() {
 			continue
 		}
 		s.rows.exchange.RecordReceived(rows)
@@ -201,25 +199,33 @@ func (s *Session) handleRows(m *wire.Rows) {
 	if r.State() != StateReady {
 		sendSignal(r.tickRequests)
 	}
+	return nil
 }
 
-func (r *Replica) joinRows(rows readiness.DeviceRows) {
-	set, record := r.devices.table.GetRowSet(), &r.record.current
-	if hasNewEntry := set.Join(rows, r.State() == StateReady); hasNewEntry && !rows.IsStored && !r.config.IsRelay {
+func (r *Replica) joinRows(rows readiness.DeviceRows) error {
+	set := r.devices.table.GetRowSet()
+	if err := set.CheckCapacity(rows.Owner); err != nil {
+		return err
+	}
+	if hasNewEntry := set.Join(rows); hasNewEntry && !rows.IsStored && !r.config.IsRelay {
 		r.record.isUrgent = true
 	}
 	if rows.Owner != r.config.Name || r.config.IsRelay {
-		return
+		return nil
 	}
 	if r.State() != StateReady {
 		r.addRelaysOfRows(rows)
 	}
-	// A disk image has used these numbers again, so the join has removed the entries of the open sessions.
-	if row := set.GetRows(rows.Owner).FindRow(record.IncarnationID); row.LastNumber > record.LastNumber {
-		record.LastNumber = row.LastNumber
+	r.renewRemovedEntries()
+	return nil
+}
+
+// renewRemovedEntries follows a change of this tablet's rows. An overflow, or the numbers of a clone of this process, may have removed the entry of an open session.
+func (r *Replica) renewRemovedEntries() {
+	record, rows := &r.record.current, r.devices.table.GetRowSet().GetRows(r.config.Name)
+	if record.HasForeignNumbers(rows) || rows.HasOverflow() {
 		for _, s := range r.sessions {
-			hasEntry := slices.ContainsFunc(row.Entries, func(entry readiness.Entry) bool { return entry.Peer == s.rows.exchange.Peer })
-			s.rows.needsEntry = s.rows.needsEntry || s.rows.isStarted && !hasEntry
+			s.rows.needsEntry = s.rows.needsEntry || s.rows.isStarted && !rows.HasEntry(record.IncarnationID, s.getRowPeer())
 		}
 	}
 }
@@ -251,48 +257,30 @@ func (s *Session) endExchange(now time.Time) {
 }
 
 // recordSessionEnd takes the incarnation of a session that has delivered its last block, or the zero value.
+// The session counts as open until the durable heads include all that it has delivered.
 func (r *Replica) recordSessionEnd(peer readiness.Incarnation) {
-	if peer.Name != "" && !r.config.IsRelay {
-		r.rows.ending = append(r.rows.ending, endingSession{peer.ID, r.store.GetLatestView()})
-		r.saveEndHeads()
+	if peer.Name == "" {
+		return
 	}
-}
-
-// saveEndHeads saves the heads of each ended session as soon as they include all that it has delivered.
-func (r *Replica) saveEndHeads() {
-	view := r.store.View()
-	r.rows.ending = slices.DeleteFunc(r.rows.ending, func(ended endingSession) bool {
-		if slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			return s.rows.exchange.Peer.Name != "" && s.rows.exchange.Peer.ID == ended.peerID
-		}) {
-			return true
+	if r.rows.endingCounts == nil {
+		r.rows.endingCounts = make(map[uint64]int)
+	}
+	r.rows.endingCounts[peer.ID]++
+	r.rows.commits.add(r.store, func(view *store.View) {
+		if r.rows.endingCounts[peer.ID]--; r.rows.endingCounts[peer.ID] > 0 {
+			return
 		}
-		isDurable := view.Generation > ended.view.Generation || view.Follows(ended.view)
-		if isDurable = isDurable && !view.IsSweeping; isDurable {
-			r.record.current.SavedHeads.EndSession(ended.peerID, store.ListRefs(view.Heads))
+		delete(r.rows.endingCounts, peer.ID)
+		if !r.config.IsRelay && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.rows.exchange.Peer.Name != "" && s.rows.exchange.Peer.ID == peer.ID }) {
+			r.record.current.SavedHeads.EndSession(peer.ID, store.ListRefs(view.Heads))
 		}
-		return isDurable
 	})
 }
 
 // checkRows is the periodic work.
 func (r *Replica) checkRows(now time.Time) {
-	set, view := r.devices.table.GetRowSet(), r.store.View()
-	r.rows.unsynced = slices.DeleteFunc(r.rows.unsynced, func(saved unsyncedRows) bool {
-		if !view.Follows(saved.view) {
-			return view.Generation > saved.view.Generation
-		}
-		for _, device := range saved.devices {
-			set.MarkStored(device.Rows)
-		}
-		return true
-	})
 	if r.sendChangedRows(); r.rows.remover.IsDue(now) {
-		r.requestRemovals(now, view)
-	}
-	if count := set.CountOverflows(); count > 2*r.rows.reportedOverflowCount {
-		r.rows.reportedOverflowCount = count
-		r.logger.Warn("too many sessions are unconfirmed, so a device that is wiped now may serve older values; connect a relay", "overflow_count", count)
+		r.requestRemovals(now, r.store.View())
 	}
 }
 
@@ -332,12 +320,12 @@ func (r *Replica) requestRemovals(now time.Time, view *store.View) {
 			isUnidentified[s.peer.Name] = true
 		}
 	}
-	incarnationID := r.record.current.IncarnationID
+	incarnationID, runID := r.record.current.IncarnationID, r.record.current.RunID
 	index, removals := r.rows.remover.ChooseRemovals(r.devices.table.GetRowSet(), readiness.RemovalInput{
-		Now: now, IncarnationID: incarnationID, IsReady: r.State() == StateReady, Witnesses: witnesses,
+		Now: now, RowID: readiness.RowID{IncarnationID: incarnationID, RunID: runID}, IsReady: r.State() == StateReady, Witnesses: witnesses,
 		SavedHeads: &r.record.current.SavedHeads, CurrentHeads: store.ListRefs(view.Heads),
 		IsConnected: func(peer readiness.Incarnation) bool {
-			return isOpen[peer] || isUnidentified[peer.Name] || slices.ContainsFunc(r.rows.ending, func(ended endingSession) bool { return ended.peerID == peer.ID })
+			return isOpen[peer] || isUnidentified[peer.Name] || r.rows.endingCounts[peer.ID] > 0
 		},
 	})
 	if len(removals) == 0 {
@@ -351,7 +339,7 @@ func (r *Replica) requestRemovals(now time.Time, view *store.View) {
 		}
 		r.devices.table.GetRowSet().RemoveEntries(entries)
 		for _, id := range entries {
-			r.devices.table.PublishRows(id.Owner.Name)
+			r.devices.table.PublishRows(id.Owner)
 		}
 		r.rows.remover.ResetBackoff(now)
 	}

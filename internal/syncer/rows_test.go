@@ -23,7 +23,7 @@ import (
 func (n *testNode) listEntries(owner string) (names []string) {
 	for _, row := range n.devices.table.GetRowSet().GetRows(owner).Rows {
 		for _, entry := range row.Entries {
-			names = append(names, entry.Peer.Name)
+			names = append(names, entry.Name)
 		}
 	}
 	slices.Sort(names)
@@ -168,8 +168,8 @@ func TestUpgradeTakesOverTheReleasedRecordAndAddsEntries(t *testing.T) {
 	if _, err := tablet.fs.Stat("data/FLEET"); err == nil || tablet.State() != StateReady {
 		t.Errorf("the tablet is %v, and FLEET has the error %v, expected a ready tablet without that file", tablet.State(), err)
 	}
-	if names := tablet.listEntries(tablet.name); !slices.Equal(names, []string{neighbour.name}) {
-		t.Errorf("the entries are %q, expected one for the known neighbour", names)
+	if names := tablet.listEntries(tablet.name); !slices.Equal(names, []string{neighbour.name, neighbour.name}) {
+		t.Errorf("the entries are %q, expected the known neighbour as a holder and as a subject", names)
 	}
 	if tablet.restartWithoutIndex(); !tablet.devices.table.IsRelay("relay") || !tablet.readiness.machine.HasServed() {
 		t.Error("the rebuilt tablet has forgotten the relay or its mark")
@@ -251,7 +251,7 @@ func TestWipedDeviceRecoversEverySurvivingBlockThatItHadShown(t *testing.T) {
 	}
 }
 
-// The image has used the number of the entry for the relay in an earlier run.
+// An image with the memory of the process continues its run, and uses the number of the entry for the relay again.
 func TestDiskImageRenewsTheEntryOfAnOpenSession(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
@@ -264,8 +264,10 @@ func TestDiskImageRenewsTheEntryOfAnOpenSession(t *testing.T) {
 		link.close(errors.New("cut"))
 	}
 	tablet.close()
-	tablet.fs = image
+	now := network.now
+	tablet.fs, network.now = image, tablet.startedAt // The harness derives the run ID from the time.
 	tablet.open()
+	network.now = now
 	network.connect(tablet, neighbour)
 	network.connect(tablet, relay)
 	network.runFor(2 * time.Second)

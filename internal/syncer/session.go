@@ -344,7 +344,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.Heads:
 		s.handleHeads(m)
 	case *wire.Rows:
-		s.handleRows(m)
+		err = s.handleRows(m)
 	case *wire.Mark:
 		s.handleMark(m.Mark)
 	case *wire.SnapshotProgress:

@@ -15,6 +15,9 @@ import (
 // maxPendingHeads limits the unmerged heads of all targets. Past it a routed answer is dropped.
 const maxPendingHeads = 4 * wire.MaxTargetHeads
 
+// maxDelayedAnswers limits the answers that wait for an fsync. The origin repeats a question that is dropped.
+const maxDelayedAnswers = 4096
+
 // partialAnswer has the parts of an answer that have arrived.
 type partialAnswer struct {
 	readiness.Answer
@@ -66,7 +69,7 @@ func (r *Replica) requestHeads(sourceQuestions []readiness.Question, request rea
 	}
 }
 
-// answerQuestion answers only if the origin lacks something, since it repeats its questions for as long as it waits.
+// answerQuestion may stay silent, since the origin of a recovery repeats its questions for as long as it waits.
 func (s *Session) answerQuestion(request *wire.HeadsRequest, question readiness.Question) {
 	r, machine := s.replica, s.replica.readiness.machine
 	isRecovery := len(request.Selection.NameHashes) > 0
@@ -77,16 +80,34 @@ func (s *Session) answerQuestion(request *wire.HeadsRequest, question readiness.
 	if isRecovery && (machine.GetPhase() == readiness.PhaseContacting || s.device.deferredRequest != nil) {
 		return // The tablets that dial this node may yet bring rows, or the peer lacks the device table.
 	}
-	view, current, table := r.store.View(), machine.GetCurrent(), r.devices.table
+	if !isRecovery {
+		s.sendHeads(request, question, r.store.View(), false)
+		return
+	}
+	// A block that the origin has shown may be committed here, and not yet durable.
+	isRestoringWrites, generation := r.isRestoringWrites.Load() && r.State() != StateReady, r.store.View().Generation
+	if len(r.rows.commits.tasks) < maxDelayedAnswers {
+		r.rows.commits.add(r.store, func(view *store.View) {
+			if view.Generation == generation && slices.Contains(r.sessions, s) {
+				s.sendHeads(request, question, view, isRestoringWrites)
+			}
+		})
+	}
+}
+
+// sendHeads answers question with view, unless the origin has that answer.
+func (s *Session) sendHeads(request *wire.HeadsRequest, question readiness.Question, view *store.View, isRestoringWrites bool) {
+	r, machine := s.replica, s.replica.readiness.machine
+	current, table := machine.GetCurrent(), r.devices.table
 	rows := table.GetRowSet().ListSelected(request.Selection)
 	isAnswered := question.AnsweredRunID == r.config.RunID && question.AnsweredState == current.State
 	hasLaterHeads := question.AmbiguousDigest != block.ID{} && question.AmbiguousDigest != view.Digest()
 	if isAnswered && !hasLaterHeads && len(rows) == 0 {
 		return
 	}
-	heads := question.FindSavedHeads(current, &r.record.current.SavedHeads)
+	heads := question.FindSavedHeads(&r.record.current)
 	digest := view.Digest()
-	if heads == nil || current.IncarnationID != r.record.current.IncarnationID {
+	if heads == nil || machine.GetIncarnationID() != r.record.current.IncarnationID {
 		heads = store.ListRefs(view.Heads)
 	} else {
 		digest = heads[0].ID // This equals no digest, so that the current heads replace ambiguous saved ones.
@@ -111,9 +132,9 @@ func (s *Session) answerQuestion(request *wire.HeadsRequest, question readiness.
 		part.OriginRunID, part.Path, part.Part, part.PartCount = request.RunID, request.Path, index, len(parts)
 		part.Answer = readiness.Answer{
 			Name: r.config.Name, IsRelay: r.config.IsRelay, Tag: question.Tag,
-			RunID: r.config.RunID, IncarnationID: current.IncarnationID, State: current.State, Digest: digest,
+			RunID: r.config.RunID, IncarnationID: machine.GetIncarnationID(), State: current.State, IsRestoringWrites: isRestoringWrites, Digest: digest,
 		}
-		if isRecovery {
+		if len(request.Selection.NameHashes) > 0 {
 			s.queueForwarded(part)
 		} else {
 			s.queue(part)
@@ -127,7 +148,9 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		return
 	}
 	for _, rows := range m.Rows {
-		r.joinRows(rows)
+		if r.joinRows(rows) != nil {
+			return // The question stays unanswered.
+		}
 	}
 	if !m.IsRelay {
 		m.FormerRelays = nil

@@ -36,6 +36,28 @@ func TestNewDeviceWaitsForStateThatCrossesAGap(t *testing.T) {
 	}
 }
 
+func TestNewDeviceJoinsPastAGapOverShortAndRareConnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	withholding, pruned, tablet := network.addNode("withholding", true), network.addNode("pruned", true), network.addNode("tablet", false)
+	withholding.write("order", 10)
+	pruned.copyLog(withholding)
+	pruned.pruneLog()
+	withholding.SetFaults([]block.Hash{withholding.readLink(8).Hash}, false)
+	pruned.SetFaults([]block.Hash{{1}}, false)
+	tablet.replaceDisk(StateJoining)
+	for connectionCount := 0; tablet.State() != StateReady; connectionCount++ {
+		if connectionCount == 5 {
+			t.Fatalf("the tablet is %v after %d connections, expected ready", tablet.State(), connectionCount)
+		}
+		network.connect(tablet, withholding)
+		network.connect(tablet, pruned)
+		network.maintainFor(8 * time.Second)
+		tablet.disconnect()
+		network.maintainFor(70 * time.Second)
+	}
+}
+
 // A sender also refuses for a transient cause, such as a prune under its view. The next request then succeeds.
 func TestNewDeviceWaitsForAPrunedPeerThatRefusesItsStateOnce(t *testing.T) {
 	t.Parallel()

@@ -125,6 +125,7 @@ func (m *Heads) listFields() []field {
 		{13, "incarnation", makeUint(&m.IncarnationID)},
 		{14, "rows", makeRows(&m.Rows)},
 		{15, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
+		{16, "restoring-writes", makeBool(&m.IsRestoringWrites)},
 	}
 }
 

@@ -360,6 +360,7 @@ func (e *endpoint) handleFrame(frame []byte, announced *bitset.BitSet) error {
 	e.process.observeMark(frame)
 	if w.model != nil && err == nil && !e.process.hasCrashed {
 		e.recordAnnouncement(announced)
+		e.recordReadyAnnouncement(frame)
 		e.peer.process.node.observeSnapshotOpen(frame)
 		e.checkRollback()
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/control"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // servesWithoutKey runs the network for a minute, and reports whether the node was ready without key at any time.
@@ -45,33 +44,55 @@ func (n *testNode) leaveOrderOnHolder(holder, relay *testNode) {
 	}
 }
 
-// The entry for the stranger has the number of the entry for the holder, so the join removes both.
-func TestKnownFaultDiskImageRemovesTheEntryOfItsHolder(t *testing.T) {
+// The image meets a stranger that does not remember it, numbers an entry for it, and may use it as a witness.
+func TestDiskImageKeepsTheEntryOfItsHolder(t *testing.T) {
 	t.Parallel()
-	readsBackwards := func(meetsStranger bool) bool {
+	for _, isSessionOpen := range []bool{false, true} {
 		network := newTestNetwork(t)
 		relay, van, cart := network.addNode("relay", true), network.addNode("van", false), network.addNode("cart", false)
-		requireNoError(t, van.store.Sync())
-		image := van.takeBackup()
-		van.leaveOrderOnHolder(cart, relay)
-		if van.restoreImage(image); meetsStranger {
-			network.connect(van, network.addNode("stranger", false))
+		if isSessionOpen {
+			network.connect(van, cart)
 			network.runFor(time.Second)
 		}
+		requireNoError(t, van.store.Sync())
+		image := van.takeBackup()
+		if isSessionOpen {
+			van.write("order", 1)
+			network.runUntil(time.Second, "the holder has the write", func() bool { return cart.hasKey("order/0") })
+			van.disconnect()
+			van.sendOnlyRows(relay)
+		} else {
+			van.leaveOrderOnHolder(cart, relay)
+		}
+		van.restoreImage(image)
+		network.connect(van, network.addNode("stranger", false))
+		network.runFor(10 * time.Second)
 		network.connect(van, relay)
 		network.runUntil(time.Second, "the tablet detects the rollback", func() bool { return van.State() == StateRecovering })
-		return van.servesWithoutKey("order/0")
+		van.expectOrderFrom(cart, relay)
 	}
-	if readsBackwards(false) {
-		t.Fatal("the tablet serves without order/0, although it has used no entry number again")
-	}
-	knownfault.ExpectFailure(t, !readsBackwards(true), "the tablet ends its recovery without order/0, which its holder has")
 }
 
-// The image has the incarnation that later served, and a mark makes only a ready device draw a new one.
-func TestKnownFaultImageOfARecoveryKeepsItsIncarnation(t *testing.T) {
+// expectOrderFrom requires a wait for holder, which ends with order/0 once holder connects to relay.
+func (n *testNode) expectOrderFrom(holder, relay *testNode) {
+	n.network.t.Helper()
+	if n.servesWithoutKey("order/0") {
+		n.network.t.Fatalf("%s serves without order/0, which %s has", n.name, holder.name)
+	}
+	n.network.connect(holder, relay)
+	n.expectOrderAfterRecovery()
+}
+
+func (n *testNode) expectOrderAfterRecovery() {
+	n.network.t.Helper()
+	n.network.maintainUntil(time.Minute, n.name+" is ready", func() bool { return n.State() == StateReady })
+	n.expectReadyWithKey("order/0")
+}
+
+// The image has the incarnation that later served.
+func TestImageOfARecoveryAwaitsTheHoldersOfItsIncarnation(t *testing.T) {
 	t.Parallel()
-	readsBackwards := func(isImageReady bool) bool {
+	for _, isImageReady := range []bool{false, true} {
 		network := newTestNetwork(t)
 		relay, van, cart := network.addNode("relay", true), network.addNode("van", false), network.addNode("cart", false)
 		network.connect(van, relay)
@@ -88,16 +109,12 @@ func TestKnownFaultImageOfARecoveryKeepsItsIncarnation(t *testing.T) {
 		van.restoreImage(image)
 		network.connect(van, relay)
 		network.runUntil(time.Second, "the tablet is not ready", func() bool { return van.State() != StateReady })
-		return van.servesWithoutKey("order/0")
+		van.expectOrderFrom(cart, relay)
 	}
-	if readsBackwards(true) {
-		t.Fatal("the image of a ready tablet serves without order/0")
-	}
-	knownfault.ExpectFailure(t, !readsBackwards(false), "the tablet ends its recovery without order/0, which its holder has")
 }
 
 // The holder's write is in its journal, above pruned blocks that it must fetch again. It answers with the heads that it has so far.
-func TestKnownFaultHolderAnswersBeforeItHasCarriedItsWrites(t *testing.T) {
+func TestHolderIsAwaitedUntilItHasCarriedItsWrites(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, van, cart := network.addNode("relay", true), network.addNode("van", false), network.addNode("cart", false)
@@ -125,13 +142,15 @@ func TestKnownFaultHolderAnswersBeforeItHasCarriedItsWrites(t *testing.T) {
 	readsBackwards := van.servesWithoutKey("order/0")
 	downlink.bytesPerStep = 0
 	network.converge(time.Minute, "order/0")
-	knownfault.ExpectFailure(t, !readsBackwards, "the tablet serves without order/0 until its holder has carried that write")
+	if van.expectOrderAfterRecovery(); readsBackwards {
+		t.Error("the tablet serves without order/0 until its holder has carried that write")
+	}
 }
 
-// The relay asks its witness about its durable heads, which lack the session's last block.
-func TestKnownFaultRelayRemovesAnEntryBeforeItsFsync(t *testing.T) {
+// The durable heads of the relay lack the session's last block.
+func TestRelayKeepsAnEntryUntilItsFsync(t *testing.T) {
 	t.Parallel()
-	readsBackwards := func(fsyncDelay time.Duration) bool {
+	for _, fsyncDelay := range []time.Duration{0, 3 * time.Second} {
 		network := newTestNetwork(t)
 		relays, holder := newRelayMesh(network, 2), network.addNode("holder", false)
 		relay, witness := relays[0], relays[1]
@@ -148,12 +167,27 @@ func TestKnownFaultRelayRemovesAnEntryBeforeItsFsync(t *testing.T) {
 		network.runUntil(time.Second, "the relay shows the write", func() bool { return relay.store.View().End > end && relay.hasKey("order/0") })
 		relay.replaceDisk(StateJoining)
 		network.connect(relay, witness)
-		return relay.servesWithoutKey("order/0")
+		relay.expectOrderFrom(holder, witness)
 	}
-	if readsBackwards(0) {
-		t.Fatal("the relay serves without order/0, although it had no time to remove the entry")
+}
+
+func TestRelayAnswersARecoveryAfterItsFsync(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, van := newRelayMesh(network, 2), network.addNode("van", false)
+	network.connect(van, relays[0])
+	network.runFor(2 * deviceSaveInterval)
+	end := relays[0].store.GetLatestView().End
+	relays[0].isSyncStalled = true
+	van.write("order", 1)
+	network.runUntil(time.Second, "the relay has committed the block", func() bool { return relays[0].store.GetLatestView().End > end })
+	van.replaceDisk(StateJoining)
+	network.connect(van, relays[1])
+	if network.runFor(30 * time.Second); van.State() == StateReady {
+		t.Fatal("the tablet serves without order/0, which the relay has committed")
 	}
-	knownfault.ExpectFailure(t, !readsBackwards(3*time.Second), "the relay ends its recovery without order/0, which its holder has")
+	relays[0].isSyncStalled = false
+	van.expectOrderAfterRecovery()
 }
 
 // servesEarlyAfterFailedSaves kills a holder whose record does not have its last session, and then wipes the subject of that session.
@@ -186,18 +220,15 @@ func servesEarlyAfterFailedSaves(t *testing.T, failsRemoval bool) bool {
 
 func TestHolderIsAwaitedAfterFailedSavesAndAKill(t *testing.T) {
 	t.Parallel()
-	if servesEarlyAfterFailedSaves(t, false) {
-		t.Error("the tablet serves without order/0, which its holder has")
+	for _, failsRemoval := range []bool{false, true} {
+		if servesEarlyAfterFailedSaves(t, failsRemoval) {
+			t.Errorf("the tablet serves without order/0, which its holder has; failsRemoval = %t", failsRemoval)
+		}
 	}
 }
 
-func TestKnownFaultUnremovableRecordNamesOldHeads(t *testing.T) {
-	t.Parallel()
-	knownfault.ExpectFailure(t, !servesEarlyAfterFailedSaves(t, true), "the holder answers with the heads from before its session")
-}
-
-// Only the holder has run this release since the session. Its entry makes itself the subject, so the wiped tablet ignores it.
-func TestKnownFaultUpgradedHolderIsNotAwaited(t *testing.T) {
+// Only the holder has run this release since the session.
+func TestUpgradedHolderIsAwaited(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, van, cart := network.addNode("relay", true), network.addNode("van", false), network.addNode("cart", false)
@@ -218,5 +249,9 @@ func TestKnownFaultUpgradedHolderIsNotAwaited(t *testing.T) {
 	network.runUntil(10*time.Second, "the relay has the entry", func() bool { return slices.Contains(relay.listEntries(cart.name), van.name) })
 	van.replaceDisk(StateJoining)
 	network.connect(van, relay)
-	knownfault.ExpectFailure(t, !van.servesWithoutKey("order/0"), "the tablet serves without order/0 while its holder uploads that write")
+	if van.servesWithoutKey("order/0") {
+		t.Fatal("the tablet serves without order/0 while its holder uploads that write")
+	}
+	uplink.bytesPerStep = 0
+	van.expectOrderAfterRecovery()
 }
