@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/backoff"
+	"github.com/norvane/dagkv/internal/selection"
 )
 
 const (
@@ -77,8 +78,10 @@ type Peer interface {
 	CanResume(now time.Time) bool
 	// IsStateNeeded reports whether the node would request the peer's state if it had no download.
 	IsStateNeeded(now time.Time) bool
-	// CompareWithTarget needs Host.HasTarget.
-	CompareWithTarget(now time.Time) TargetComparison
+	// OffersOptionalState reports whether the node may take the peer's state in place of blocks that the peer has.
+	OffersOptionalState(now time.Time) bool
+	// GetBlockCount returns the merged blocks that the peer has announced, or 0.
+	GetBlockCount() uint64
 	SendOpen()
 	SendClose()
 	Abort(cause error)
@@ -91,12 +94,11 @@ type Host interface {
 	ListPeers() iter.Seq[Peer]
 	// HasTarget reports whether an unfinished download exists.
 	HasTarget() bool
-	// GetProgress needs HasTarget.
 	GetProgress() Progress
 	// AllowsDownload is false while a chunk could not be stored.
 	AllowsDownload() bool
-	// ServesTablets holds on a ready relay, which goes on fetching until the installation.
-	ServesTablets() bool
+	// PrefersBlocks holds on a relay that takes no optional snapshot. It goes on fetching until the installation.
+	PrefersBlocks() bool
 	// IsDrained reports whether no block can merge any more while the fetches are paused.
 	IsDrained(now time.Time) bool
 	// StartInstallation reports whether it has. Finish, Retry or RecordFailure then follows.
@@ -144,9 +146,12 @@ type Client struct {
 	// deferredSince is when preferTargetHolder first deferred a sender since the last reply of any, or zero.
 	deferredSince time.Time
 	// failures are those of the local disk, and malformed chunks.
-	failures  backoff.Backoff
-	meter     senderMeter
-	takeovers takeoverBackoff
+	failures backoff.Backoff
+	// measured is the peer senderName, and chosenName the last choice of selector.
+	selector   selection.Selector
+	measured   selection.Sender
+	chosenName string
+	takeovers  takeoverBackoff
 }
 
 // NewClient returns the client of a relay or a tablet.
@@ -202,7 +207,7 @@ func (c *Client) Update(now time.Time) (pausesFetches bool) {
 			c.sender, pausesFetches = c.preferTargetHolder(now, c.sender)
 		}
 		if c.sender != nil {
-			c.step, c.isExclusive = StepWaiting, c.purpose == PurposeCatchUp && !c.host.ServesTablets()
+			c.step, c.isExclusive = StepWaiting, c.purpose == PurposeCatchUp && !c.host.PrefersBlocks()
 		}
 	}
 	switch c.step {
@@ -259,7 +264,7 @@ func (c *Client) RecordBytes(now time.Time, peer Peer, byteCount uint64) bool {
 	if c.sender != peer {
 		return false
 	}
-	c.lastProgress, c.meter.byteCount = now, c.meter.byteCount+byteCount
+	c.lastProgress, c.measured.ByteCount = now, c.measured.ByteCount+byteCount
 	if byteCount > 0 {
 		c.senderName, c.senderHeardAt = peer.GetName(), now
 	}
@@ -282,7 +287,7 @@ func (c *Client) FinishWork(now time.Time, next Step) {
 	}
 	// The work may have taken any time, so the timeout starts at the next Update.
 	c.step, c.lastProgress, c.senderName, c.senderHeardAt = next, time.Time{}, c.sender.GetName(), now
-	c.takeovers.lastReplyAt, c.deferredSince = now, time.Time{}
+	c.deferredSince = time.Time{}
 }
 
 // RecordKeys ends the sender's backoff. Only keys do: a sender that cannot read a value still sends its context.
@@ -346,7 +351,7 @@ func (c *Client) RetryExclusively(now time.Time) {
 func (c *Client) Finish() {
 	c.Leave()
 	c.ResetBackoffs()
-	c.meter = senderMeter{}
+	c.selector, c.chosenName = selection.Selector{}, ""
 	for peer := range c.host.ListPeers() {
 		peer.GetRefusals().needsNewFetch = false
 	}

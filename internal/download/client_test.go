@@ -1,7 +1,6 @@
 package download
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"testing"
@@ -15,7 +14,7 @@ type testPeer struct {
 	bytesPerSecond uint64
 	refusals       Refusals
 	hasFailed      bool
-	comparison     TargetComparison
+	missingCount   uint64
 	closeCount     int
 }
 
@@ -32,14 +31,8 @@ func (p *testPeer) SendOpen()                               {}
 func (p *testPeer) SendClose()                              { p.closeCount++ }
 func (p *testPeer) Abort(error)                             { p.hasFailed = true }
 
-func (p *testPeer) CompareWithTarget(time.Time) TargetComparison {
-	return cmp.Or(p.comparison, TargetReached)
-}
-
-func newRelay(bytesPerSecond uint64) *testPeer {
-	return &testPeer{isRelay: true, bytesPerSecond: bytesPerSecond}
-}
-func newTablet(bytesPerSecond uint64) *testPeer { return &testPeer{bytesPerSecond: bytesPerSecond} }
+func (p *testPeer) OffersOptionalState(time.Time) bool { return true }
+func (p *testPeer) GetBlockCount() uint64              { return targetBlockCount - p.missingCount }
 
 // testHost is a tablet without an earlier download, whose fetches drain at once.
 type testHost []*testPeer
@@ -64,44 +57,9 @@ func (h testHost) ListPeers() iter.Seq[Peer] {
 func (testHost) HasTarget() bool                  { return false }
 func (testHost) GetProgress() Progress            { return Progress{} }
 func (testHost) AllowsDownload() bool             { return true }
-func (testHost) ServesTablets() bool              { return false }
+func (testHost) PrefersBlocks() bool              { return false }
 func (testHost) IsDrained(time.Time) bool         { return true }
 func (testHost) StartInstallation(time.Time) bool { return true }
-
-func TestSequenceOfSenders(t *testing.T) {
-	for name, test := range map[string]struct {
-		peers    testHost
-		expected []string
-	}{
-		"a fast relay is kept":              {testHost{newRelay(625_000), newRelay(1e7)}, []string{"a"}},
-		"a slow relay is left":              {testHost{newRelay(20_000), newRelay(1e7)}, []string{"a", "b"}},
-		"equal rates cost one trial":        {testHost{newRelay(1e5), newRelay(9e4)}, []string{"a", "b"}},
-		"a slower peer is left again":       {testHost{newRelay(1e5), newRelay(1e4)}, []string{"a", "b", "a"}},
-		"a relay is tried against a tablet": {testHost{newTablet(1e6), newRelay(1e6)}, []string{"a", "b"}},
-		"no tablet is tried against it":     {testHost{newRelay(1e5), newTablet(1e6)}, []string{"a"}},
-		"unless the relay is very slow":     {testHost{newRelay(1e4), newTablet(1e6)}, []string{"a", "b"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			test.peers[0].name, test.peers[1].name = "a", "b"
-			now := time.Unix(1000, 0)
-			client := NewClient(now, test.peers, false)
-			client.Request(now, "a", PurposeCatchUp)
-			var names []string
-			for range 300 {
-				now = now.Add(time.Second)
-				client.Update(now)
-				sender := test.peers[slices.IndexFunc(test.peers, func(p *testPeer) bool { return client.GetSender() == Peer(p) })]
-				names = slices.Compact(append(names, sender.name))
-				client.RecordBytes(now, sender, sender.bytesPerSecond)
-				client.ReviewSender(now)
-				sender.hasFailed = false // It reconnects at once.
-			}
-			if !slices.Equal(names, test.expected) {
-				t.Errorf("the senders were %v, expected %v", names, test.expected)
-			}
-		})
-	}
-}
 
 func TestDownloadForAGapPausesTheFetchesOnlyOnceItIsComplete(t *testing.T) {
 	peer, now := &testPeer{name: "a"}, time.Unix(1000, 0)

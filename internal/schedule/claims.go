@@ -21,7 +21,7 @@ func (s *Scheduler) CheckClaim(peer *Peer, id block.ID) bool {
 		return false
 	}
 	if owner := s.claims[id]; owner != nil && owner != peer && !maySupersede(peer, owner) || len(s.claims) >= maxClaims {
-		peer.fetch.hasClaimConflict = true
+		peer.fetch.hasClaimConflict, peer.claimOwner = true, owner
 		return false
 	}
 	return true
@@ -32,7 +32,7 @@ func (s *Scheduler) AddClaim(peer *Peer, id block.ID) {
 	if !peer.hasClaims {
 		peer.fetch.reservedAt = peer.fetch.lastProgress
 	}
-	s.claims[id], peer.hasClaims = peer, true
+	s.claims[id], peer.hasClaims, peer.claimOwner = peer, true, nil
 }
 
 // ExpireClaims frees the claims of the fetches that have made no progress for claimTimeout.
@@ -48,6 +48,17 @@ func (s *Scheduler) releaseClaims(peer *Peer) {
 	if peer.hasClaims {
 		peer.hasClaims = false
 		maps.DeleteFunc(s.claims, func(_ block.ID, owner *Peer) bool { return owner == peer })
+	}
+}
+
+// reviewClaims stops a fetch that package selection replaces with a peer whose claim was refused for it.
+func (s *Scheduler) reviewClaims(now time.Time, owner *Peer) {
+	if !owner.hasClaims || owner.phase.isStopping() {
+		return
+	}
+	if successor := s.chooseSuccessor(now, owner, func(peer *Peer) bool { return peer.claimOwner == owner }); successor != nil {
+		s.stopFetch(now, owner)
+		owner.fetch.hasYielded, owner.replacedBy, successor.replacedBy = true, successor, nil
 	}
 }
 

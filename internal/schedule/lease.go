@@ -13,8 +13,6 @@ type lease struct {
 	owner, successor *Peer
 	// waitingSince is when a catch-up began to wait for claimed blocks or a stopping fetch, or zero.
 	waitingSince time.Time
-	// trialDelay is how long the owner runs before a peer of unknown rate is tried.
-	trialDelay time.Duration
 }
 
 func (l *lease) release(peer *Peer) {
@@ -182,7 +180,7 @@ func (s *Scheduler) sharesStall(now time.Time, peer *Peer) bool {
 }
 
 // considerPreemption takes the lease from an owner that has stalled, that keeps
-// another branch waiting, or that may be slower than a peer with the same history.
+// another branch waiting, or that package selection replaces.
 func (s *Scheduler) considerPreemption(now time.Time) {
 	l, owner := &s.lease, s.lease.owner
 	if owner.phase != PhaseCatchingUp {
@@ -203,9 +201,12 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 		return
 	}
 	l.successor = s.findOtherBranch(now, elapsed)
-	isTrial := l.successor == nil
-	if isTrial {
-		l.successor = s.chooseTrial(now, elapsed)
+	hasSameBlocks := l.successor == nil
+	if hasSameBlocks {
+		// In a reconnect storm every catch-up starts slowly, and a change costs both relays a plan.
+		l.successor = s.chooseSuccessor(now, owner, func(peer *Peer) bool {
+			return s.awaitsLease(now, peer) && !s.defersUpload(now, peer) && peer.Offer.HasNewBlocks && (elapsed >= maxTimeSlice || !s.defersToTree(now, peer))
+		})
 	}
 	if l.successor == nil {
 		return
@@ -214,10 +215,14 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 	if owner.fetch.byteCount == 0 {
 		owner.extendedSlice = min(2*elapsed, maxTimeSlice)
 	}
+	f := &owner.fetch
 	s.stopFetch(now, owner)
-	owner.fetch.isReplaced = isTrial
-	if isTrial && owner.fetch.blockCount+owner.fetch.resumableBytes > 0 {
-		owner.fetch.drainDeadline = now.Add(StopTimeout)
+	f.isReplaced = hasSameBlocks
+	if hasSameBlocks && f.blockCount+f.resumableBytes > 0 {
+		f.drainDeadline = now.Add(StopTimeout)
+	}
+	if hasSameBlocks && f.sender.ExceedsDuration(float64(f.resumableBytes), DrainTimeout) {
+		s.actions = append(s.actions, Action{Kind: ActionCutBlock, Peer: owner})
 	}
 }
 
@@ -249,24 +254,4 @@ func (s *Scheduler) findOtherBranch(now time.Time, elapsed time.Duration) *Peer 
 			now.Sub(peer.Offer.Since) < s.getAntiEntropyDelay(peer)
 		return peer.Offer.HasNewBlocks && !isRecent && !s.defersToTree(now, peer) && s.lacksOffer(now, owner, peer)
 	})
-}
-
-// chooseTrial returns a peer with the owner's history that was faster, or whose rate is unknown once trialDelay has passed.
-func (s *Scheduler) chooseTrial(now time.Time, elapsed time.Duration) *Peer {
-	const minSpeedup = 1.5
-	// A trial costs both relays a plan. In a reconnect storm all tablets would start one together.
-	const maxTrialRate = 64 << 10
-	owner, delay := s.lease.owner, max(s.lease.trialDelay, FirstTrialDelay)
-	rate := owner.computeRate(now)
-	isSlow := elapsed >= maxTimeSlice && rate < maxTrialRate
-	found := s.findCandidate(now, func(peer *Peer) bool {
-		// A tablet replaces a relay only if it has been measured as faster, such as before the trial of that relay.
-		isCellularDetour := peer.isUpload && !owner.isUpload && peer.rate == 0
-		return peer.Offer.HasNewBlocks && !isCellularDetour && (isSlow || !s.defersToTree(now, peer)) &&
-			(peer.rate > minSpeedup*rate || peer.rate == 0 && elapsed >= delay)
-	})
-	if found != nil && found.rate == 0 {
-		s.lease.trialDelay = 2 * delay
-	}
-	return found
 }

@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
+)
 
 // The delays before anti-entropy, which is a fetch from a standby of what the tree has not delivered.
 const (
@@ -39,8 +43,9 @@ const (
 	// DrainTimeout, plus four round trips, is how long a slow stream may keep other history waiting.
 	// The trial of a peer that may have the same history waits up to StopTimeout, since that wait delays no other block.
 	DrainTimeout = 3 * time.Second
-	// FirstTrialDelay precedes the first trial of another peer with the same history. It doubles with each trial.
-	FirstTrialDelay = 3 * time.Second
+	// MeasurementPeriod, plus measurementRoundTrips for the discovery and the slow start, is the selection.Sender.Period of a fetch.
+	MeasurementPeriod     = backoff.ConvergenceTime / 20
+	measurementRoundTrips = 8
 )
 
 // Retries.

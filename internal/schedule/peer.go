@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/selection"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -58,6 +59,8 @@ type Offer struct {
 	FillsGap bool
 	// IsFarAhead says that the new blocks are too many for a shared fetch.
 	IsFarAhead bool
+	// LeadBlocks is how many blocks more than this node the peer has merged.
+	LeadBlocks uint64
 }
 
 // Peer is the scheduler's record of one connection. The caller keeps its exported fields up to date.
@@ -67,6 +70,8 @@ type Peer struct {
 	// QueuedFragmentCount counts the fragments that have arrived and are not yet stored. It needs no lock.
 	QueuedFragmentCount atomic.Int32
 
+	// name differs among the open connections.
+	name string
 	// isUpload says that the peer is a tablet and this node a relay.
 	isRelay, isUpload, isBetweenRelays bool
 
@@ -84,10 +89,12 @@ type Peer struct {
 	retryDelay time.Duration
 	// extendedSlice grows while the time slices end before the first block, so that a slow discovery can finish.
 	extendedSlice time.Duration
-	// rate is the bytes per second of the last full time slice, or 0.
-	rate float64
 
 	hasClaims bool
+	// claimOwner has the claims for which this peer's last one was refused, or is nil.
+	claimOwner *Peer
+	// replacedBy is the peer for which this one was last stopped, as a slow owner of claims.
+	replacedBy *Peer
 	// comparisonSubject is the peer whose offer this one is being asked about, or nil.
 	comparisonSubject *Peer
 }
@@ -105,11 +112,15 @@ type fetch struct {
 	drainDeadline              time.Time
 	byteCount                  uint64
 	blockCount, duplicateCount int
+	// sender is measured while the fetch reserves blocks.
+	sender selection.Sender
 	// resumableBytes is the rest of the large block that is arriving, and resumableDigest names its payload.
 	resumableBytes  int
 	resumableDigest block.ID
 	// isReplaced says that the fetch was stopped for a peer that probably has the same blocks.
 	isReplaced bool
+	// hasYielded says that the fetch was stopped so that another peer can claim its blocks.
+	hasYielded bool
 	// isOutdated says that the request no longer describes what this node has.
 	isOutdated, isRestartRequested bool
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
@@ -246,6 +257,15 @@ func (p *Peer) isLocalTablet() bool { return !p.isUpload && !p.isBetweenRelays }
 // reach the upstream by another path too. The upstream pushes to a tablet without claims, so the two must not run together.
 func (p *Peer) isBridgedRelay() bool {
 	return p.Relation == tree.RelationSubscriber && p.isRelay && !p.isBetweenRelays
+}
+
+func (p *Peer) forgetPeer(removed *Peer) {
+	if p.claimOwner == removed {
+		p.claimOwner = nil
+	}
+	if p.replacedBy == removed {
+		p.replacedBy = nil
+	}
 }
 
 func (p *Peer) canStart(now time.Time) bool {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/selection"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -53,6 +54,7 @@ type Scheduler struct {
 	peers       []*Peer
 	lease       lease
 	claims      map[block.ID]*Peer
+	selector    selection.Selector
 	pausedUntil time.Time
 	// nextAntiEntropy lets the tree run between two fetches from standbys, each of which interrupts the upstream.
 	nextAntiEntropy time.Time
@@ -71,8 +73,11 @@ func New(isRelay bool) *Scheduler {
 }
 
 // AddPeer returns the record of a new connection to a relay or a tablet.
-func (s *Scheduler) AddPeer(isRelay bool) *Peer {
-	peer := &Peer{isRelay: isRelay, isUpload: s.isRelay && !isRelay, isBetweenRelays: s.isRelay && isRelay}
+func (s *Scheduler) AddPeer(name string, isRelay bool) *Peer {
+	for s.findPeer(name) != nil {
+		name += "+" // A second connection may have another route, and so another rate.
+	}
+	peer := &Peer{name: name, isRelay: isRelay, isUpload: s.isRelay && !isRelay, isBetweenRelays: s.isRelay && isRelay}
 	s.peers = append(s.peers, peer)
 	return peer
 }
@@ -80,6 +85,9 @@ func (s *Scheduler) AddPeer(isRelay bool) *Peer {
 // RemovePeer frees the lease and the claims of a connection that has ended.
 func (s *Scheduler) RemovePeer(peer *Peer) {
 	s.peers = slices.DeleteFunc(s.peers, func(other *Peer) bool { return other == peer })
+	for _, other := range s.peers {
+		other.forgetPeer(peer)
+	}
 	s.releaseClaims(peer)
 	s.lease.release(peer)
 	if s.lease.successor == peer {
@@ -114,6 +122,7 @@ func (s *Scheduler) RecordCaughtUp(now time.Time, peer *Peer) {
 	if peer.phase == PhaseCatchingUp {
 		peer.phase = PhaseFollowing
 	}
+	peer.claimOwner = nil
 	s.finishCatchUp(now, peer, true)
 }
 
@@ -122,6 +131,8 @@ func (s *Scheduler) RecordEnd(now time.Time, peer *Peer, reason wire.EndReason) 
 	s.finishCatchUp(now, peer, peer.phase == PhaseCatchingUp && reason == wire.EndDone)
 	peer.phase = PhaseIdle
 	switch f := &peer.fetch; {
+	case f.hasYielded:
+		peer.DelayUntil(now.Add(emptyFetchInterval + 4*peer.RoundTrip))
 	case reason == wire.EndDeferred && (f.hasClaimConflict || f.hasLeaseConflict && s.allowsClaims(peer)):
 		peer.DelayUntil(now.Add(claimRetryDelay))
 	case reason == wire.EndDeferred:
@@ -144,9 +155,6 @@ func (s *Scheduler) RecordEnd(now time.Time, peer *Peer, reason wire.EndReason) 
 
 func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 	f := &peer.fetch
-	if f.isExclusive && now.Sub(f.startedAt) >= timeSlice {
-		peer.rate = peer.computeRate(now)
-	}
 	if f.isExclusive && peer.Relation == tree.RelationStandby {
 		s.nextAntiEntropy = now.Add(AntiEntropyDelay)
 	}
@@ -155,7 +163,6 @@ func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 		for _, other := range s.peers {
 			other.fetch.needsLease = false
 		}
-		s.lease.trialDelay = 0
 	}
 	f.isExclusive, f.isPreempting, f.lastProgress = false, false, now
 	f.finalBlocks, f.isSuperseded = nil, false
@@ -177,7 +184,9 @@ func (s *Scheduler) Decide(now time.Time) []Action {
 		}
 		peer.needsPing = false
 		s.measureTreeProgress(now, peer)
+		s.measureSender(now, peer)
 		s.checkFetch(now, peer)
+		s.reviewClaims(now, peer)
 	}
 	if s.IsSuspended || now.Before(s.pausedUntil) {
 		return s.actions
@@ -230,6 +239,9 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 	case PhaseStoppingCatchUp, PhaseStoppingFollow:
 		if !peer.isDraining(now) {
 			s.lease.release(peer)
+			if peer.fetch.hasYielded {
+				s.releaseClaims(peer)
+			}
 		}
 		if silence > StopTimeout+peer.ReplyDelay {
 			s.actions = append(s.actions, Action{Kind: ActionAbort, Peer: peer})

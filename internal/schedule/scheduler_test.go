@@ -19,7 +19,7 @@ const (
 var start = time.Unix(1000, 0)
 
 func addEligiblePeer(s *Scheduler, isRelay bool, relation tree.Relation, offer Offer) *Peer {
-	peer := s.AddPeer(isRelay)
+	peer := s.AddPeer("peer", isRelay)
 	peer.Link, peer.Offer = Link{Relation: relation, IsEligible: true}, offer
 	return peer
 }
@@ -39,7 +39,7 @@ func TestUploadDoesNotHoldUpRelays(t *testing.T) {
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upload})
 	upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: upstream})
-	if !s.CheckClaim(upstream, block.ID{1}) || s.CheckClaim(s.AddPeer(tablet), block.ID{1}) {
+	if !s.CheckClaim(upstream, block.ID{1}) || s.CheckClaim(s.AddPeer("peer", tablet), block.ID{1}) {
 		t.Error("expected claims from the relay to be allowed, and from another tablet not")
 	}
 }
@@ -132,7 +132,7 @@ func TestUpstreamGetsLeaseBeforeStandbys(t *testing.T) {
 
 func TestClaimsAreBoundedAndExclusive(t *testing.T) {
 	s := New(relay)
-	first, second := s.AddPeer(tablet), s.AddPeer(tablet)
+	first, second := s.AddPeer("peer", tablet), s.AddPeer("peer", tablet)
 	var id block.ID
 	for index := range uint64(2 * maxClaims) {
 		if binary.BigEndian.PutUint64(id[:], index); s.CheckClaim(first, id) {

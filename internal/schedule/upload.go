@@ -23,7 +23,7 @@ func (p *Peer) hasPriority(now time.Time) bool {
 
 // maySupersede reports whether peer may claim blocks that owner is delivering. The last progress of peer is that claim's query.
 func maySupersede(peer, owner *Peer) bool {
-	return peer.isBetweenRelays && owner.isUpload && !owner.hasPriority(peer.fetch.lastProgress)
+	return peer.isBetweenRelays && owner.isUpload && peer.replacedBy != owner && !owner.hasPriority(peer.fetch.lastProgress)
 }
 
 // CheckExclusiveUpload is CheckClaim for the blocks of an upload under the lease, which are known only by their writers.

@@ -138,7 +138,7 @@ func (s *Session) mayDeliver(now time.Time, ref block.Ref, deadline time.Time) b
 		return true
 	}
 	// A relay that can read ref sends it in log order, so after any amount of unrelated blocks.
-	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) {
+	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) || s.fetch.IsLate(now, deadline.Add(backoff.ConvergenceTime-deliveryTimeout)) {
 		return false
 	}
 	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(deadline) || slices.Contains(g.readable, ref)) &&

@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -81,10 +80,11 @@ func TestRestartedTabletConvergesWithoutItsSender(t *testing.T) {
 	}
 }
 
-func TestKnownFaultAnotherRelayDoesNotContinueAShortDownload(t *testing.T) {
+func TestAnotherRelayContinuesAShortDownload(t *testing.T) {
 	t.Parallel()
-	status, _ := restartWithAnotherRelay(t)
-	expectFailure(t, isInstalled(status), fmt.Sprintf("the tablet has discarded its download and received %d blocks", status.BlocksReceived))
+	if status, _ := restartWithAnotherRelay(t); !isInstalled(status) {
+		t.Errorf("the tablet has discarded its download and received %d blocks", status.BlocksReceived)
+	}
 }
 
 func TestRestartWithSnapshotsOffFetchesBlocks(t *testing.T) {

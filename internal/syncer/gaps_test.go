@@ -28,7 +28,7 @@ func TestWaitsFitTheConvergenceTime(t *testing.T) {
 		// The sender's repair runs beside the receiver's waits, unless it cannot name the block or serve its state meanwhile.
 		"a repair ends in a hole": refusalGracePeriod + firstFetch + blockGracePeriod + deliveryTimeout + download.SenderReturnTimeout,
 		"a repair ends a refusal": refusalGracePeriod + deliveryTimeout + retry,
-		"a fast sender appears":   announceInterval + 3*download.SenderSlice + download.SenderReturnTimeout,
+		"a fast sender appears":   announceInterval + 3*download.MeasurementPeriod + download.SenderReturnTimeout,
 	} {
 		if limit := backoff.ConvergenceTime - minTransferTime; sum > limit {
 			t.Errorf("%s: the waits add up to %v, limit %v", path, sum, limit)

@@ -32,14 +32,9 @@ func convergesBesideLaggingRelay(t *testing.T, missingCount int) bool {
 
 func TestSlowSenderIsLeftForARelayWithMostOfTheBacklog(t *testing.T) {
 	t.Parallel()
-	for _, missingCount := range []int{300, 1200} {
+	for _, missingCount := range []int{300, 1200, 3000} {
 		if !convergesBesideLaggingRelay(t, missingCount) {
 			t.Errorf("missingCount = %d: the tablet has not converged within %v", missingCount, backoff.ConvergenceTime)
 		}
 	}
-}
-
-func TestKnownFaultSlowSenderWithManySmallBlocksIsKept(t *testing.T) {
-	t.Parallel()
-	expectFailure(t, convergesBesideLaggingRelay(t, 3000), "the tablet takes over 60 s, although only 3,000 small blocks need the slow link")
 }

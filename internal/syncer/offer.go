@@ -132,7 +132,7 @@ func (s *Session) evaluateOffer(now time.Time) {
 	offer.newRefs = append(offer.newRefs, s.gaps.readable...)
 
 	s.fetch.Offer.HasNewBlocks, s.fetch.Offer.FillsGap = len(offer.newRefs) > 0 || isUnclear, len(s.gaps.readable) > 0
-	s.fetch.Offer.Since = offer.pendingSince
+	s.fetch.Offer.Since, s.fetch.Offer.LeadBlocks = offer.pendingSince, offer.latest.End-min(offer.latest.End, view.BlockCount)
 	if offer.pendingSince.IsZero() {
 		s.fetch.Offer.Since = now
 	}

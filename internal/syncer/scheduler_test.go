@@ -176,7 +176,7 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 				// A catch-up that may overlap waits for one time slice and one drain.
 				late.write("bulk", 3000)
 				network.connect(receiver, late)
-				waitForKey(schedule.FirstTrialDelay+schedule.DrainTimeout+time.Second, receiver, "bulk/2999")
+				waitForKey(schedule.MeasurementPeriod+schedule.DrainTimeout+time.Second, receiver, "bulk/2999")
 			})
 		}
 	}

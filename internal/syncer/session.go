@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -57,7 +58,9 @@ type Session struct {
 	progressSentAt time.Time
 	// isViewResumed says that the peer had the target of openView before it opened that.
 	isViewResumed bool
-	receiver      *transfer.Receiver
+	// unmeasuredTail is the part of openView whose size the next wire.SnapshotProgress reports.
+	unmeasuredTail store.Range
+	receiver       *transfer.Receiver
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -118,7 +121,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	defer r.mutex.Unlock()
 	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay, driver.Link.GetHandshakeRoundTrip())
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
-	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
+	s.fetch = r.scheduler.AddPeer(peer.Name, peer.IsRelay)
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
 	s.delayDuplicateFetch(now)
@@ -348,7 +351,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.Mark:
 		s.handleMark(m.Mark)
 	case *wire.SnapshotProgress:
-		s.replica.snapshotFiles.permille.Store(m.Permille)
+		s.handleSnapshotProgress(m)
 	case *wire.OtherRelay:
 		s.replica.devices.table.AddRelay(m.Name)
 	case *wire.Devices:

@@ -10,7 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// minResumeBlocks is how far ahead another peer must be to continue a download without having asked for one.
+// minResumeBlocks is how far ahead a peer that lacks the target must be to continue a download without having proposed one.
 const minResumeBlocks = 1024
 
 // maxOptionalHoles is the number of holes from which a tablet takes blocks although a snapshot would be cheaper.
@@ -38,7 +38,7 @@ func (h downloadHost) ListPeers() iter.Seq[download.Peer] {
 }
 
 func (h downloadHost) AllowsDownload() bool { return h.allowsDownload() }
-func (h downloadHost) ServesTablets() bool  { return h.config.IsRelay && h.State() == StateReady }
+func (h downloadHost) PrefersBlocks() bool  { return h.config.IsRelay && !h.acceptsOptionalState() }
 
 // HasTarget is false for the download of a verification once another state is needed.
 func (h downloadHost) HasTarget() bool {
@@ -60,9 +60,12 @@ func (s *Session) getVerifiedName() string {
 
 func (h downloadHost) GetProgress() download.Progress {
 	f := &h.snapshotFiles
+	if !h.HasTarget() {
+		return download.Progress{}
+	}
 	return download.Progress{
 		LocalBlockCount: h.store.View().BlockCount, TargetBlockCount: f.targetBlockCount,
-		SavedBytes: f.savedBytes.Load(), Fraction: float64(f.permille.Load()) / wire.MaxPermille,
+		SavedBytes: f.savedBytes.Load(), Fraction: float64(f.permille.Load()) / wire.MaxPermille, TailBytes: f.tailBytes,
 	}
 }
 
@@ -82,16 +85,18 @@ func (h downloadHost) StartInstallation(now time.Time) bool {
 // downloadPeer is the download.Peer of a session. Its methods run under Replica.mutex.
 type downloadPeer struct{ *Session }
 
-func (p downloadPeer) GetName() string                  { return p.peer.Name }
-func (p downloadPeer) IsRelay() bool                    { return p.peer.IsRelay }
-func (p downloadPeer) IsUpstream() bool                 { return p.Session == p.replica.upstream }
-func (p downloadPeer) HasFailed() bool                  { return p.hasFailed }
-func (p downloadPeer) GetRefusals() *download.Refusals  { return &p.snapshot.refusals }
-func (p downloadPeer) CanSend(now time.Time) bool       { return p.canSendSnapshot(now) }
-func (p downloadPeer) IsStateNeeded(now time.Time) bool { return p.isStateNeeded(now) }
-func (p downloadPeer) SendOpen()                        { p.sendSnapshotOpen(false) }
-func (p downloadPeer) SendClose()                       { p.queue(&wire.SnapshotClose{}) }
-func (p downloadPeer) Abort(cause error)                { p.abort(cause) }
+func (p downloadPeer) GetName() string                        { return p.peer.Name }
+func (p downloadPeer) IsRelay() bool                          { return p.peer.IsRelay }
+func (p downloadPeer) IsUpstream() bool                       { return p.Session == p.replica.upstream }
+func (p downloadPeer) HasFailed() bool                        { return p.hasFailed }
+func (p downloadPeer) GetRefusals() *download.Refusals        { return &p.snapshot.refusals }
+func (p downloadPeer) CanSend(now time.Time) bool             { return p.canSendSnapshot(now) }
+func (p downloadPeer) IsStateNeeded(now time.Time) bool       { return p.isStateNeeded(now) }
+func (p downloadPeer) OffersOptionalState(now time.Time) bool { return p.acceptsSnapshot(now) }
+func (p downloadPeer) GetBlockCount() uint64                  { return p.offer.latest.End }
+func (p downloadPeer) SendOpen()                              { p.sendSnapshotOpen(false) }
+func (p downloadPeer) SendClose()                             { p.queue(&wire.SnapshotClose{}) }
+func (p downloadPeer) Abort(cause error)                      { p.abort(cause) }
 
 func (p downloadPeer) GetReplyTimeout(now time.Time) time.Duration {
 	return schedule.StopTimeout + p.edge.GetReplyDelay(now)
@@ -100,18 +105,9 @@ func (p downloadPeer) GetReplyTimeout(now time.Time) time.Duration {
 // CanResume holds only between a tablet and a relay.
 // A relay prefers blocks from any other peer, and a tablet prefers them to another tablet's state.
 func (p downloadPeer) CanResume(now time.Time) bool {
-	return !p.replica.isVerifying() && p.acceptsSnapshot(now) && p.offer.latest.End > p.replica.store.View().BlockCount+minResumeBlocks
-}
-
-func (p downloadPeer) CompareWithTarget(now time.Time) download.TargetComparison {
-	switch {
-	case !p.acceptsSnapshot(now):
-		return download.TargetNotCompared
-	case !p.offer.hasAnnouncement:
-		return download.TargetUnknown
-	default:
-		return downloadHost{p.replica}.GetProgress().CompareBlockCount(p.offer.latest.End)
-	}
+	r, peerCount, localCount := p.replica, p.offer.latest.End, p.replica.store.View().BlockCount
+	hasTarget := peerCount > localCount && peerCount >= r.snapshotFiles.targetBlockCount
+	return !r.isVerifying() && p.acceptsSnapshot(now) && (hasTarget || peerCount > localCount+minResumeBlocks)
 }
 
 // requestState makes the peer the sender, unless a download is running.
@@ -186,6 +182,14 @@ func (r *Replica) listReplacedGaps() []block.Ref {
 		return nil
 	}
 	return r.gaps.unreadable
+}
+
+func (s *Session) handleSnapshotProgress(m *wire.SnapshotProgress) {
+	if f := &s.replica.snapshotFiles; s.isSnapshotSender() {
+		if f.permille.Store(m.Permille); len(m.TailBytes) > 0 {
+			f.tailBytes = m.TailBytes
+		}
+	}
 }
 
 func (s *Session) handleSnapshotRefusal(now time.Time) error {

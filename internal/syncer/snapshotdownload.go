@@ -39,6 +39,8 @@ type snapshotFiles struct {
 	targetBlockCount uint64
 	// verifiedName is the peer of a download that is a verification, or empty. It has the same locking.
 	verifiedName string
+	// tailBytes is the wire.SnapshotProgress.TailBytes of that target, or nil. Replica.mutex guards it.
+	tailBytes []uint64
 	// savedBytes is the durable size of download.
 	savedBytes atomic.Int64
 	// permille is the last wire.SnapshotProgress of this download.
@@ -77,7 +79,7 @@ func (f *snapshotFiles) describeTarget() {
 	} else if target := f.download.GetTarget(); target.Digest != f.resume.Digest {
 		newest := target.Heads[max(0, len(target.Heads)-wire.MaxPreferredHeads):]
 		f.resume = wire.SnapshotOpen{Digest: target.Digest, Heads: block.ListRefs(newest)}
-		f.targetBlockCount = target.BlockCount
+		f.targetBlockCount, f.tailBytes = target.BlockCount, nil
 	}
 }
 

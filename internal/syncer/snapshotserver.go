@@ -23,6 +23,8 @@ const (
 	readAheadChunks = 3
 	// snapshotProgressInterval spaces the estimates that a sender makes for the receiver's status.
 	snapshotProgressInterval = time.Second
+	// maxTailBlocks, four minutes of the fleet's peak, bounds the index reads of measureTail.
+	maxTailBlocks = 1 << (wire.MaxTailCount - 1)
 )
 
 // snapshotSession is the snapshot state of one session. Replica.mutex guards it.
@@ -139,6 +141,8 @@ func (s *Session) startTarget(now time.Time, request *wire.SnapshotOpen) error {
 		return err
 	}
 	s.openView, s.isViewResumed = view, request.Digest == view.digest
+	backlogCount := min(view.View.BlockCount-min(view.View.BlockCount, request.End), maxTailBlocks)
+	s.unmeasuredTail = store.Range{First: max(view.View.Horizon.End, view.View.End-min(view.View.End, backlogCount)), End: view.View.End}
 	if request.NeedsTarget || request.Digest != view.digest {
 		target := snapshot.NewTarget(view.View)
 		s.sender.StartChunk(target.EncodeChunk(), true, request.Partials)
@@ -198,7 +202,7 @@ func (s *Session) startChunk(now time.Time, request *wire.SnapshotRequest) error
 		s.progressSentAt = now
 	} else if now.Sub(s.progressSentAt) >= snapshotProgressInterval {
 		s.progressSentAt = now
-		s.queueUnlocked(&wire.SnapshotProgress{Permille: uint64(wire.MaxPermille * s.producer.EstimateFraction())})
+		s.queueUnlocked(&wire.SnapshotProgress{Permille: uint64(wire.MaxPermille * s.producer.EstimateFraction()), TailBytes: s.measureTail()})
 	}
 	chunk, isLast, err := s.producer.Next(sizeLimit, readAheadCount)
 	if err != nil {
@@ -208,6 +212,17 @@ func (s *Session) startChunk(now time.Time, request *wire.SnapshotRequest) error
 		s.closeProducer()
 	}
 	return nil
+}
+
+// measureTail returns wire.SnapshotProgress.TailBytes once for each open snapshot, and then nil.
+func (s *Session) measureTail() (tailBytes []uint64) {
+	tail, byteCount := s.unmeasuredTail, int64(0)
+	for count := uint64(1); count <= tail.Len(); count *= 2 {
+		byteCount += measureBytes(s.replica.store, store.Range{First: tail.End - count, End: tail.End - count/2})
+		tailBytes = append(tailBytes, uint64(byteCount))
+	}
+	s.unmeasuredTail = store.Range{}
+	return tailBytes
 }
 
 func (s *Session) closeProducer() {

@@ -53,11 +53,18 @@ type SnapshotResumed struct{ noFields }
 // MaxPermille is the SnapshotProgress of a complete download.
 const MaxPermille = 1000
 
+// MaxTailCount limits SnapshotProgress.TailBytes.
+const MaxTailCount = 17
+
 // SnapshotProgress estimates the part of the sender's state that precedes its next chunk. It affects only the status and the choice of a sender.
-type SnapshotProgress struct{ Permille uint64 }
+type SnapshotProgress struct {
+	Permille uint64
+	// TailBytes has the stored size of the target's newest 1, 2, 4 and more blocks. Only the first message after a SnapshotOpen has it.
+	TailBytes []uint64
+}
 
 func (m *SnapshotProgress) listFields() []field {
-	return []field{{1, "permille", makeBoundedUint(&m.Permille, MaxPermille)}}
+	return []field{{1, "permille", makeBoundedUint(&m.Permille, MaxPermille)}, {2, "tail-bytes", makeList(&m.TailBytes, MaxTailCount, makeUint)}}
 }
 
 // SnapshotRefused replaces the target or the remaining chunks of a request. No snapshot is open afterwards.

@@ -7,12 +7,14 @@ import (
 	"github.com/norvane/dagkv/internal/backoff"
 )
 
-func TestKnownFaultSlowRelayKeepsABacklogFromAFastTablet(t *testing.T) {
+func TestFastTabletTakesABacklogFromASlowRelay(t *testing.T) {
 	t.Parallel()
 	if !receivesForwardedBacklog(t, false) {
 		t.Fatal("the tablet's upload is late even without the slow relay")
 	}
-	expectFailure(t, receivesForwardedBacklog(t, true), "a backlog that a tablet uploads in 12 s takes over 60 s")
+	if !receivesForwardedBacklog(t, true) {
+		t.Error("a backlog that a tablet uploads in 12 s takes over 60 s")
+	}
 }
 
 func receivesForwardedBacklog(t *testing.T, hasSlowRelay bool) bool {
@@ -31,7 +33,7 @@ func receivesForwardedBacklog(t *testing.T, hasSlowRelay bool) bool {
 	return root.hasKey("random/299")
 }
 
-func TestKnownFaultSlowPeerDelaysASnapshotWithoutATimeout(t *testing.T) {
+func TestSlowBacklogDoesNotDelayTheStateOfAPrunedPeer(t *testing.T) {
 	t.Parallel()
 	for name, state := range map[string]State{"tablet": StateReady, "recovering relay": StateRecovering} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +41,9 @@ func TestKnownFaultSlowPeerDelaysASnapshotWithoutATimeout(t *testing.T) {
 			if !receivesWriteOfPrunedPeer(t, isRelay, state, false) {
 				t.Fatal("the write is late even without the slow peer")
 			}
-			expectFailure(t, receivesWriteOfPrunedPeer(t, isRelay, state, true), "the write of a connected, pruned peer takes over 60 s")
+			if !receivesWriteOfPrunedPeer(t, isRelay, state, true) {
+				t.Error("the write of a connected, pruned peer takes over 60 s")
+			}
 		})
 	}
 }
