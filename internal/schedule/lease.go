@@ -79,13 +79,15 @@ func (s *Scheduler) grantLease(now time.Time) {
 	if upstream != nil && next.interruptsUpstream() {
 		s.stopFetch(now, upstream)
 	}
-	if slices.ContainsFunc(s.peers, func(peer *Peer) bool {
-		isInFlight := peer.isDraining(now) || peer.hasClaims && !peer.isAbandoned() && !peer.isStalled(now) && now.Sub(l.waitingSince) < DrainTimeout
-		return isInFlight && !mayOverlap(peer, next)
-	}) {
-		return
+	isAwaited := false
+	for _, peer := range s.peers {
+		if mayOverlap(peer, next) {
+			isAwaited = peer.isLarge() && s.takesPriority(now, next, peer) && !peer.requestYield(now) || isAwaited
+		} else if peer.isDraining(now) || peer.HasClaims() && !peer.isAbandoned() && !peer.isStalled(now) && now.Sub(l.waitingSince) < DrainTimeout {
+			isAwaited = true
+		}
 	}
-	if s.cutReplacedBlocks() {
+	if isAwaited || s.cutReplacedBlocks() {
 		return
 	}
 	l.owner, l.successor, l.waitingSince = next, nil, time.Time{}
@@ -103,7 +105,7 @@ func (s *Scheduler) grantLease(now time.Time) {
 func (s *Scheduler) cutReplacedBlocks() (isPending bool) {
 	for _, peer := range s.peers {
 		if peer.phase == PhaseStoppingCatchUp && peer.fetch.isReplaced && peer.fetch.resumableBytes > maxOverlapBytes {
-			s.actions, isPending = append(s.actions, Action{Kind: ActionCutBlock, Peer: peer}), true
+			s.actions, isPending = append(s.actions, Action{Kind: ActionCut, Peer: peer}), true
 		}
 	}
 	return isPending
@@ -126,7 +128,7 @@ func (p *Peer) interruptsUpstream() bool {
 		p.Relation == tree.RelationStandby && !p.isUpload && (!p.IsSlow || p.Offer.FillsGap || p.isLocalTablet())
 }
 
-// mayOverlap reports whether next starts without waiting for running. A few blocks that
+// mayOverlap reports whether next waits for running only if that is large, and then briefly. A few blocks that
 // a relay receives twice cost less than a cellular stall that holds up all of its tablets.
 func mayOverlap(running, next *Peer) bool {
 	return running.isUpload && !running.fetch.isExclusive && !next.isUpload
@@ -222,7 +224,7 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 		f.drainDeadline = now.Add(StopTimeout)
 	}
 	if hasSameBlocks && f.sender.ExceedsDuration(float64(f.resumableBytes), DrainTimeout) {
-		s.actions = append(s.actions, Action{Kind: ActionCutBlock, Peer: owner})
+		s.actions = append(s.actions, Action{Kind: ActionCut, Peer: owner})
 	}
 }
 

@@ -90,11 +90,9 @@ type Peer struct {
 	// extendedSlice grows while the time slices end before the first block, so that a slow discovery can finish.
 	extendedSlice time.Duration
 
-	hasClaims bool
-	// claimOwner has the claims for which this peer's last one was refused, or is nil.
-	claimOwner *Peer
-	// replacedBy is the peer for which this one was last stopped, as a slow owner of claims.
-	replacedBy *Peer
+	claimCount int
+	// claimOwnerName has the claims for which this peer's last one was refused, or is empty.
+	claimOwnerName string
 	// comparisonSubject is the peer whose offer this one is being asked about, or nil.
 	comparisonSubject *Peer
 }
@@ -120,17 +118,17 @@ type fetch struct {
 	// isReplaced says that the fetch was stopped for a peer that probably has the same blocks.
 	isReplaced bool
 	// hasYielded says that the fetch was stopped so that another peer can claim its blocks.
-	hasYielded bool
+	// isSuperseded says that a relay has taken them before it had drained.
+	hasYielded, isSuperseded bool
 	// isOutdated says that the request no longer describes what this node has.
 	isOutdated, isRestartRequested bool
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
 	// isPreempting marks that other fetch, if this one was a catch-up.
 	isPreempted, isPreempting bool
-	// finalBlocks end a large upload, and have not been delivered yet. isSuperseded says that another relay has delivered the last of them.
-	finalBlocks  []block.Ref
-	isSuperseded bool
-	// reservedAt is the time of the oldest claim that the fetch holds, or of its lease.
-	reservedAt time.Time
+	// heads are those of RecordHeads.
+	heads []block.Ref
+	// yieldRequestedAt is when a relay first had to wait for the blocks that this upload has reserved, or zero.
+	yieldRequestedAt time.Time
 	// hasClaimConflict says that another fetch had claimed one of its blocks, and
 	// hasLeaseConflict that it claimed while another fetch owned the lease or waited for it.
 	hasClaimConflict, hasLeaseConflict bool
@@ -157,7 +155,7 @@ func (p *Peer) IsExclusive() bool { return p.fetch.isExclusive }
 func (p *Peer) IsDeliveringBacklog() bool { return p.fetch.isExclusive && p.fetch.isBacklog }
 
 // HasClaims reports whether blocks are reserved for the peer.
-func (p *Peer) HasClaims() bool { return p.hasClaims }
+func (p *Peer) HasClaims() bool { return p.claimCount > 0 }
 
 // NeedsPing reports whether a fetch waits for further bytes from the peer, which may have nothing to send by itself.
 func (p *Peer) NeedsPing() bool { return p.needsPing }
@@ -259,21 +257,8 @@ func (p *Peer) isBridgedRelay() bool {
 	return p.Relation == tree.RelationSubscriber && p.isRelay && !p.isBetweenRelays
 }
 
-func (p *Peer) forgetPeer(removed *Peer) {
-	if p.claimOwner == removed {
-		p.claimOwner = nil
-	}
-	if p.replacedBy == removed {
-		p.replacedBy = nil
-	}
-}
-
 func (p *Peer) canStart(now time.Time) bool {
 	return p.phase == PhaseIdle && p.IsEligible && !now.Before(p.notBefore)
-}
-
-func (p *Peer) computeRate(now time.Time) float64 {
-	return float64(p.fetch.byteCount+1) / max(now.Sub(p.fetch.startedAt), time.Millisecond).Seconds()
 }
 
 // getPriority is lowest for the peer whose stream carries the most. While a tree edge waits for

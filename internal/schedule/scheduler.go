@@ -31,12 +31,12 @@ const (
 	ActionCompareOffer
 	// ActionAbort closes the connection of a peer that has not ended its fetch.
 	ActionAbort
-	// ActionCutBlock closes the connection of a peer whose large block another peer resumes. A Stop takes effect only after that block.
-	ActionCutBlock
+	// ActionCut closes the connection of a peer whose bytes in flight another peer delivers. A Stop recalls none of them, and takes effect only after a large block.
+	ActionCut
 )
 
 func (k ActionKind) String() string {
-	return [...]string{"start exclusive", "start shared", "stop", "compare offer", "abort", "cut block"}[k]
+	return [...]string{"start exclusive", "start shared", "stop", "compare offer", "abort", "cut"}[k]
 }
 
 // Action is an output of Decide.
@@ -85,9 +85,6 @@ func (s *Scheduler) AddPeer(name string, isRelay bool) *Peer {
 // RemovePeer frees the lease and the claims of a connection that has ended.
 func (s *Scheduler) RemovePeer(peer *Peer) {
 	s.peers = slices.DeleteFunc(s.peers, func(other *Peer) bool { return other == peer })
-	for _, other := range s.peers {
-		other.forgetPeer(peer)
-	}
 	s.releaseClaims(peer)
 	s.lease.release(peer)
 	if s.lease.successor == peer {
@@ -122,7 +119,7 @@ func (s *Scheduler) RecordCaughtUp(now time.Time, peer *Peer) {
 	if peer.phase == PhaseCatchingUp {
 		peer.phase = PhaseFollowing
 	}
-	peer.claimOwner = nil
+	peer.claimOwnerName = ""
 	s.finishCatchUp(now, peer, true)
 }
 
@@ -131,15 +128,13 @@ func (s *Scheduler) RecordEnd(now time.Time, peer *Peer, reason wire.EndReason) 
 	s.finishCatchUp(now, peer, peer.phase == PhaseCatchingUp && reason == wire.EndDone)
 	peer.phase = PhaseIdle
 	switch f := &peer.fetch; {
-	case f.hasYielded:
-		peer.DelayUntil(now.Add(emptyFetchInterval + 4*peer.RoundTrip))
 	case reason == wire.EndDeferred && (f.hasClaimConflict || f.hasLeaseConflict && s.allowsClaims(peer)):
 		peer.DelayUntil(now.Add(claimRetryDelay))
 	case reason == wire.EndDeferred:
 		f.needsLease = true
 	case reason == wire.EndSnapshot:
 		peer.DelayUntil(now.Add(claimRetryDelay))
-	case reason != wire.EndDone:
+	case reason != wire.EndDone || f.hasYielded:
 		peer.retryDelay = min(max(2*peer.retryDelay, failureDelay), maxAntiEntropyDelay)
 		peer.DelayUntil(now.Add(peer.retryDelay))
 	case f.blockCount == 0 && f.duplicateCount > 0:
@@ -165,7 +160,7 @@ func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 		}
 	}
 	f.isExclusive, f.isPreempting, f.lastProgress = false, false, now
-	f.finalBlocks, f.isSuperseded = nil, false
+	f.heads, f.yieldRequestedAt, f.isSuperseded = nil, time.Time{}, false
 	s.lease.release(peer)
 	s.releaseClaims(peer)
 }
@@ -221,7 +216,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 	// A tree edge between relays carries the writes of the whole fleet, so it is not closed for a slower sender's lead.
 	isRelayEdge := peer.isBetweenRelays && peer.Relation != tree.RelationStandby && !peer.fetch.isPreempted
 	if !isRelayEdge && s.isRepeatingBlock(now, peer) {
-		s.actions = append(s.actions, Action{Kind: ActionCutBlock, Peer: peer})
+		s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
 	}
 	silence := now.Sub(peer.fetch.lastProgress)
 	switch peer.phase {
@@ -239,12 +234,13 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 	case PhaseStoppingCatchUp, PhaseStoppingFollow:
 		if !peer.isDraining(now) {
 			s.lease.release(peer)
-			if peer.fetch.hasYielded {
-				s.releaseClaims(peer)
-			}
 		}
 		if silence > StopTimeout+peer.ReplyDelay {
 			s.actions = append(s.actions, Action{Kind: ActionAbort, Peer: peer})
+		}
+		// Other peers have delivered all that it has announced, so the packs that it still has in flight are duplicates.
+		if peer.phase == PhaseStoppingCatchUp && peer.fetch.isPreempted && peer.isStalled(now) && peer.fetch.byteCount > 0 && !peer.Offer.HasNewBlocks {
+			s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
 		}
 	case PhaseIdle:
 	}
@@ -254,9 +250,6 @@ func (s *Scheduler) startFetch(now time.Time, peer *Peer, kind ActionKind) {
 	isBacklog := peer.Offer.IsFarAhead || peer.fetch.needsLease && !peer.fetch.hasLeaseConflict
 	peer.phase, peer.fetch = PhaseCatchingUp, fetch{isExclusive: kind == ActionStartExclusive, isBacklog: isBacklog, startedAt: now, lastProgress: now}
 	peer.fetch.interruptsUpstream = peer.interruptsUpstream()
-	if peer.fetch.isExclusive {
-		peer.fetch.reservedAt = now
-	}
 	peer.Offer.HasNewBlocks, peer.Offer.FillsGap = false, false
 	s.actions = append(s.actions, Action{Kind: kind, Peer: peer})
 }

@@ -31,6 +31,10 @@ func expectActions(t *testing.T, actions []Action, expected ...Action) {
 	}
 }
 
+func claimBlock(s *Scheduler, peer *Peer, id block.ID) bool {
+	return s.Claim(start, peer, []block.Ref{{ID: id}})
+}
+
 var oldOffer = Offer{HasNewBlocks: true, Since: start.Add(-time.Minute)}
 
 func TestUploadDoesNotHoldUpRelays(t *testing.T) {
@@ -39,7 +43,7 @@ func TestUploadDoesNotHoldUpRelays(t *testing.T) {
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upload})
 	upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: upstream})
-	if !s.CheckClaim(upstream, block.ID{1}) || s.CheckClaim(s.AddPeer("peer", tablet), block.ID{1}) {
+	if !claimBlock(s, upstream, block.ID{1}) || claimBlock(s, s.AddPeer("peer", tablet), block.ID{1}) {
 		t.Error("expected claims from the relay to be allowed, and from another tablet not")
 	}
 }
@@ -49,7 +53,7 @@ func TestUpstreamWaitsOnlyForClaimsOfRelays(t *testing.T) {
 		s := New(relay)
 		claimant := addEligiblePeer(s, isClaimantRelay, tree.RelationSubscriber, Offer{})
 		expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: claimant})
-		s.AddClaim(claimant, block.ID{1})
+		claimBlock(s, claimant, block.ID{1})
 		upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 		if isClaimantRelay {
 			expectActions(t, s.Decide(start))
@@ -135,14 +139,13 @@ func TestClaimsAreBoundedAndExclusive(t *testing.T) {
 	first, second := s.AddPeer("peer", tablet), s.AddPeer("peer", tablet)
 	var id block.ID
 	for index := range uint64(2 * maxClaims) {
-		if binary.BigEndian.PutUint64(id[:], index); s.CheckClaim(first, id) {
-			s.AddClaim(first, id)
-		}
+		binary.BigEndian.PutUint64(id[:], index)
+		claimBlock(s, first, id)
 	}
-	if len(s.claims) != maxClaims || s.CheckClaim(second, block.ID{}) {
+	if len(s.claims) != maxClaims || claimBlock(s, second, block.ID{}) {
 		t.Fatalf("%d blocks are claimed, expected %d and none for the second peer", len(s.claims), maxClaims)
 	}
-	if s.RecordEnd(start, first, wire.EndDone); !s.CheckClaim(second, block.ID{}) {
+	if s.RecordEnd(start, first, wire.EndDone); !claimBlock(s, second, block.ID{}) {
 		t.Error("the claims outlast their fetch")
 	}
 }
@@ -154,7 +157,7 @@ func TestUpstreamDoesNotWaitForALostAndSlowPeer(t *testing.T) {
 			s := New(relay)
 			lost := addEligiblePeer(s, relay, formerRelation, Offer{})
 			if s.Decide(start); !lost.IsExclusive() {
-				s.AddClaim(lost, block.ID{1})
+				claimBlock(s, lost, block.ID{1})
 			}
 			lost.Relation, lost.IsLost = tree.RelationStandby, true
 			upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})

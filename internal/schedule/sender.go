@@ -8,7 +8,7 @@ import (
 )
 
 // isReserving reports whether the peer has the lease or claims, and so may keep other peers from delivering the same blocks.
-func (p *Peer) isReserving() bool { return p.fetch.isExclusive || p.hasClaims }
+func (p *Peer) isReserving() bool { return p.fetch.isExclusive || p.HasClaims() }
 
 // measureSender updates the rate of a fetch while it is reserving blocks.
 func (s *Scheduler) measureSender(now time.Time, peer *Peer) {

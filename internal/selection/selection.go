@@ -58,7 +58,9 @@ type Candidate struct {
 
 // measurement is the last rate of a peer, on any of its connections. It counts until expiresAt.
 type measurement struct {
-	rate      float64
+	rate float64
+	// isPending says that a trial has begun, and has not lasted a period. It stays if the peer refuses or is interrupted.
+	isPending bool
 	expiresAt time.Time
 }
 
@@ -79,18 +81,30 @@ func (s *Selector) Measure(now time.Time, sender *Sender) {
 		return
 	}
 	sender.rate = float64(max(byteCount, minSampleBytes)) / elapsed.Seconds()
-	s.recordRate(now, sender.Name, float64(byteCount)/elapsed.Seconds())
+	s.record(now, sender.Name, measurement{rate: float64(byteCount) / elapsed.Seconds()}, backoff.ConvergenceTime)
 	if byteCount >= minSampleBytes {
 		sender.periodStart, sender.periodStartBytes = now, sender.ByteCount
 	}
 }
 
-// recordRate keeps rate for as long as the transfer has run, so the intervals between the trials of one peer double.
-func (s *Selector) recordRate(now time.Time, name string, rate float64) {
+// record keeps m for minLifetime, or for as long as the transfer has run. So the intervals between the trials of one peer double.
+func (s *Selector) record(now time.Time, name string, m measurement, minLifetime time.Duration) {
 	if now.Sub(s.measuredAt) > backoff.ConvergenceTime || len(s.measurements) >= maxMeasurements {
 		s.measurements, s.startedAt = make(map[string]measurement), now
 	}
-	s.measurements[name], s.measuredAt = measurement{rate, now.Add(max(backoff.ConvergenceTime, now.Sub(s.startedAt)))}, now
+	m.expiresAt = now.Add(max(minLifetime, now.Sub(s.startedAt)))
+	s.measurements[name], s.measuredAt = m, now
+}
+
+// IsSlower reports whether the peer name has been measured as so slow that the peer otherName is expected to be twice as fast.
+func (s *Selector) IsSlower(now time.Time, name, otherName string) bool {
+	getRate := func(name string) float64 {
+		if m := s.measurements[name]; now.Before(m.expiresAt) && !m.isPending {
+			return min(m.rate, assumedRate)
+		}
+		return assumedRate
+	}
+	return minSpeedup*getRate(name) < getRate(otherName)
 }
 
 // isFaster reports whether the rule holds for candidate, if that has rate.
@@ -125,7 +139,7 @@ func (s *Selector) ChooseSuccessor(now time.Time, sender *Sender, candidates ite
 		return fastest.Name
 	}
 	if untried.Name != "" {
-		s.recordRate(now, untried.Name, 0) // That stays if the peer refuses.
+		s.record(now, untried.Name, measurement{isPending: true}, 2*sender.Period)
 	}
 	return untried.Name
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -14,9 +13,8 @@ import (
 // at several nodes, so it is claimed first on each stream that is not downstream of its origin. All else is pushed at once.
 const (
 	// minBacklogBlocks is twice a live pack at peak load.
-	minBacklogBlocks = 48
-	// minRelayBacklogBlocks is half a second of peak load, more than a tablet carries to its standby when it changes its relay.
-	minRelayBacklogBlocks = 128
+	minBacklogBlocks      = 48
+	minRelayBacklogBlocks = schedule.MinRelayBacklogBlocks
 	// maxBacklogConnectionAge is how long a new connection between relays may bring the writes of another partition.
 	maxBacklogConnectionAge = 10 * time.Second
 	// burstWindow joins the live packs that a stalled cellular link delivers together.
@@ -74,7 +72,6 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	if from != nil {
 		from.sender.AddEcho(merged.Range())
 		from.recordDelivery(merged)
-		r.scheduler.SupersedeUploads(from.fetch, len(merged.Blocks), func(index int) block.Ref { return merged.GetBlockLink(index).Ref() })
 	}
 	if from != nil && from == r.upstream && r.config.IsRelay {
 		r.pacers.arrivals.recordMerge(merged.Range())

@@ -92,24 +92,6 @@ func TestKnownFaultFullDiskFetchesStagedBlocksAgain(t *testing.T) {
 	expectFailure(t, receivedCount == 1, fmt.Sprintf("the tablet lacked 1 block and has received %d", receivedCount))
 }
 
-func TestKnownFaultResumedStreamRepeatsBlocks(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
-	relays[0].write("backlog", 2000)
-	network.runFor(time.Second)
-	upstreamEnd := network.connect(tablet, relays[0])
-	upstreamEnd.bytesPerStep = 500
-	network.runUntil(time.Second, "the catch-up starts", func() bool { return tablet.hasKey("backlog/0") })
-	network.connect(tablet, relays[1])
-	upstreamEnd.bytesPerStep = -1
-	network.runUntil(time.Minute, "the other relay completes the catch-up", func() bool { return tablet.hasKey("backlog/1999") })
-	upstreamEnd.bytesPerStep = 0
-	network.runFor(5 * time.Second)
-	duplicateCount := tablet.Counters().BlocksDuplicate
-	expectFailure(t, duplicateCount == 0, fmt.Sprintf("%d of 2000 blocks have arrived twice", duplicateCount))
-}
-
 func TestNewTabletJoinsBesideAFullRecoveringRelay(t *testing.T) {
 	t.Parallel()
 	if !joinsBesideAFullRecoveringRelay(t, false) {

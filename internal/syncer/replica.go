@@ -367,7 +367,6 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 }
 
 func (r *Replica) runPeriodicChecks(now time.Time) {
-	r.scheduler.ExpireClaims(now)
 	r.checkLiveness(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)

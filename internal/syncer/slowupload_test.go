@@ -75,10 +75,12 @@ func TestCatchUpOfARelayEndsTheSameClaimedUpload(t *testing.T) {
 	}
 }
 
-func TestKnownFaultSlowRelayRepeatsAClaimedUpload(t *testing.T) {
+func TestReturningRelayDoesNotRepeatAClaimedUpload(t *testing.T) {
 	t.Parallel()
 	slowCount, fastCount := countRepeatedUploadBlocks(t, 0, 2000), countRepeatedUploadBlocks(t, 0, 0)
-	expectFailure(t, slowCount+fastCount == 0, fmt.Sprintf("the root received %d of 1000 blocks twice, and %d with a fast relay", slowCount, fastCount))
+	if slowCount+fastCount > 0 {
+		t.Errorf("the root received %d of 1000 blocks twice, and %d with a fast relay", slowCount, fastCount)
+	}
 }
 
 func TestFastUploadAndTheRootDeliverABacklogOnce(t *testing.T) {
@@ -93,7 +95,7 @@ func TestFastUploadAndTheRootDeliverABacklogOnce(t *testing.T) {
 	requireNoDuplicates(t, relays[1], blockCount)
 }
 
-func TestKnownFaultSlowTabletsUploadOneBacklogToTwoRelays(t *testing.T) {
+func TestBacklogThatSlowTabletsUploadToTwoRelaysArrivesAboutOnce(t *testing.T) {
 	t.Parallel()
 	const blockCount = 1500
 	network := newTestNetwork(t)
@@ -103,7 +105,9 @@ func TestKnownFaultSlowTabletsUploadOneBacklogToTwoRelays(t *testing.T) {
 	}
 	network.converge(time.Minute, fmt.Sprint("random/", blockCount-1))
 	count := max(relays[0].Counters().BlocksDuplicate, relays[1].Counters().BlocksDuplicate)
-	expectFailure(t, count <= blockCount/10, fmt.Sprintf("a relay received %d of %d blocks twice", count, blockCount))
+	if count > blockCount/10 {
+		t.Errorf("a relay received %d of %d blocks twice", count, blockCount)
+	}
 }
 
 func TestUploadOfTheSameLargeBlockCutsNoRelay(t *testing.T) {
