@@ -43,6 +43,7 @@ func (n *Node) Status() Status {
 		UnreplicatedBlocks: view.Replication.UnreplicatedCount, LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
+		Format1Blocks:     view.CountDotless(),
 		HistoryIncomplete: view.CountUnstored() > 0,
 		SnapshotBytes:     sync.SnapshotBytes, SnapshotSuspended: sync.IsSnapshotSuspended, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,

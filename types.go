@@ -250,6 +250,8 @@ type Status struct {
 	// ReissuedBlocks counts the later local writes, which were written again. Node.AcknowledgeLoss resets both.
 	LostBlocks     uint64 `json:"lost_blocks"`
 	ReissuedBlocks uint64 `json:"reissued_blocks"`
+	// Format1Blocks counts the merged blocks of the first release, which MergedBlocks omits. It omits those of a snapshot.
+	Format1Blocks uint64 `json:"format_1_blocks,omitempty"`
 	// PrunedBlocks counts the merged blocks that were pruned, or that a snapshot stood in for.
 	PrunedBlocks uint64 `json:"pruned_blocks"`
 	// HistoryIncomplete says that there are such blocks. The state is complete nonetheless, but ExportHistory fails.

@@ -1142,6 +1142,7 @@ components:
         staged_blocks: {type: integer}
         missing_blocks: {type: integer}
         damaged_blocks: {type: integer}
+        format_1_blocks: {type: integer, description: "Merged blocks of the first release, which `merged_blocks` omits. Approximate after a snapshot, and absent if there are none."}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         history_incomplete: {type: boolean, description: There are such blocks. The state is complete nonetheless.}
         behind_horizon: {type: boolean, deprecated: true, description: Always false.}

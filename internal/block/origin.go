@@ -10,14 +10,22 @@ type Origin struct {
 	HashPrefix uint64
 	// Dot is zero if the original has format 1, or if damage has destroyed its dot.
 	Dot Dot
+	// IsAncestor says that the original has format 1, and that the carrier descends from it.
+	IsAncestor bool
 }
+
+var ancestorDot = Dot{Sequence: 1}
 
 // OriginBytes is the size of an encoded Origin.
 const OriginBytes = 24
 
-// Append appends the hash prefix, the writer and the sequence number, each as 8 bytes.
+// Append appends the hash prefix, the writer and the sequence number, each as 8 bytes. IsAncestor is the number 1 of writer 0.
 func (o *Origin) Append(buffer []byte) []byte {
-	for _, number := range []uint64{o.HashPrefix, uint64(o.Dot.Writer), o.Dot.Sequence} {
+	dot := o.Dot
+	if o.IsAncestor {
+		dot = ancestorDot
+	}
+	for _, number := range []uint64{o.HashPrefix, uint64(dot.Writer), dot.Sequence} {
 		buffer = binary.BigEndian.AppendUint64(buffer, number)
 	}
 	return buffer
@@ -26,16 +34,20 @@ func (o *Origin) Append(buffer []byte) []byte {
 // DecodeOrigin reverses Origin.Append.
 func DecodeOrigin(encoded *[OriginBytes]byte) *Origin {
 	order := binary.BigEndian
-	return &Origin{order.Uint64(encoded[:]), Dot{Writer(order.Uint64(encoded[8:])), order.Uint64(encoded[16:])}}
+	origin := &Origin{HashPrefix: order.Uint64(encoded[:]), Dot: Dot{Writer(order.Uint64(encoded[8:])), order.Uint64(encoded[16:])}}
+	if origin.Dot == ancestorDot {
+		origin.Dot, origin.IsAncestor = Dot{}, true
+	}
+	return origin
 }
 
 // IsCarrier reports whether b repeats the operations of another block under their original versions.
 func (b *Block) IsCarrier() bool { return b.Origin != nil }
 
 // MakeCarrier returns a carrier of b, which has hash, without a dot. It omits purges, and returns nil if no operation remains.
-// The carrier of a carrier has the same Origin.
+// The carrier of a carrier has the same original.
 func (b *Block) MakeCarrier(hash *Hash) *Block {
-	carrier := &Block{Time: b.Time, Author: b.Author, Origin: b.Origin}
+	carrier := &Block{Time: b.Time, Author: b.Author}
 	carrier.Operations = slices.DeleteFunc(slices.Clone(b.Operations), func(operation Operation) bool { return operation.Purged })
 	if len(carrier.Operations) == 0 {
 		return nil
@@ -45,8 +57,10 @@ func (b *Block) MakeCarrier(hash *Hash) *Block {
 			operation.Supersedes = slices.DeleteFunc(slices.Clone(operation.Supersedes), isAtMaxTime)
 		}
 	}
-	if carrier.Origin == nil {
-		carrier.Origin = &Origin{hash.ID().HashPrefix(), b.Dot}
+	if b.Origin != nil {
+		carrier.Origin = &Origin{HashPrefix: b.Origin.HashPrefix, Dot: b.Origin.Dot}
+	} else {
+		carrier.Origin = &Origin{HashPrefix: hash.ID().HashPrefix(), Dot: b.Dot}
 	}
 	return carrier
 }

@@ -168,13 +168,17 @@ func TestMigrationSurvivesAFullDiskFromEachWrite(t *testing.T) {
 	}
 }
 
+// The staged blocks of v1/snapshot lack an ancestor, and must wait for it.
 func TestMigrationCarriesKeptAndStagedBlocks(t *testing.T) {
 	t.Parallel()
 	for name, keys := range map[string][]string{
-		thirdRelease + "/kept": {"kept"}, thirdRelease + "/unplaced": {"staged/checkpoint", "staged/tail"},
-		"v1/snapshot": append(listOfflineKeys(), "staged/checkpoint", "staged/tail"),
+		thirdRelease + "/kept": {"kept"}, thirdRelease + "/unplaced": {"staged/checkpoint", "staged/tail"}, "v1/snapshot": listOfflineKeys(),
 	} {
-		lines := strings.Split(migrateWithoutFault(t, name), "\n")
+		state := migrateWithoutFault(t, name)
+		if name == "v1/snapshot" && (!strings.HasPrefix(state, "staged=2 ") || strings.Contains(state, `"staged/`)) {
+			t.Errorf("%s has the state\n%s\nexpected 2 staged blocks, whose keys are absent", name, state)
+		}
+		lines := strings.Split(state, "\n")
 		for _, key := range keys {
 			if !slices.ContainsFunc(lines, func(line string) bool {
 				return strings.HasPrefix(line, fmt.Sprintf("%q", key)) && strings.Contains(line, "dotless=false unreplicated=true")

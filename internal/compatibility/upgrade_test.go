@@ -42,8 +42,8 @@ func TestTabletAfterAVersion1Snapshot(t *testing.T) {
 		if actual, expected := describeKeys(t, node, append(listKeys(), listOfflineKeys()...)), readSnapshotState(t); actual != expected {
 			t.Errorf("the state is\n%s\nexpected\n%s", actual, expected)
 		}
-		if status := node.Status(); status.UnreplicatedBlocks != 8 || status.StagedBlocks != 0 || status.MergedBlocks != 8 {
-			t.Errorf("Status = %+v, expected no staged block, and 8 unreplicated carriers: for 6 unsent writes and 2 staged blocks", status)
+		if status := node.Status(); status.UnreplicatedBlocks != 6 || status.StagedBlocks != 2 || status.MergedBlocks != 6 {
+			t.Errorf("Status = %+v, expected 2 staged blocks, and 6 unreplicated carriers of unsent writes", status)
 		}
 		if report, err := node.Verify(t.Context()); err != nil || !report.OK {
 			t.Errorf("Verify = %+v, %v, expected no problem", report, err)

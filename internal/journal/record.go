@@ -22,6 +22,15 @@ type Run struct {
 	// CarriedEnd, unless it is 0, is the number of a later block whose confirmation stands for that of the run.
 	// Carriers precede that block for those of the run that a count cannot confirm.
 	CarriedEnd uint64
+	// Originals describes the first blocks of the run, if those are carriers of the device's writes of format 1.
+	Originals Originals
+}
+
+// Originals names the last of those writes, which descends from the others, by one of its versions.
+type Originals struct {
+	CarrierCount uint64
+	Key          string
+	Version      block.Version
 }
 
 // GetWriter returns the writer of the blocks.
@@ -53,7 +62,10 @@ type record struct {
 func (r *record) encode() []byte {
 	content := codec.AppendUints(nil, r.loss.LostCount, r.loss.ReissuedCount, r.removedEnd, uint64(len(r.runs)))
 	for _, run := range r.runs {
-		content = codec.AppendUints(run.Last.Dot.Append(append(content, run.Last.ID[:]...)), run.Base, run.CarriedEnd)
+		content = codec.AppendUints(run.Last.Dot.Append(append(content, run.Last.ID[:]...)), run.Base, run.CarriedEnd, run.Originals.CarrierCount)
+		if originals := run.Originals; originals.CarrierCount > 0 {
+			content = codec.AppendBytes(codec.AppendUints(content, originals.Version.Time, originals.Version.HashPrefix), []byte(originals.Key))
+		}
 	}
 	for _, id := range r.heldIDs {
 		content = codec.AppendUints(content, 0, id) // No segment has the ID 0.
@@ -80,6 +92,9 @@ func decodeRecord(content []byte) (r record, err error) {
 		var run Run
 		reader.Fill(run.Last.ID[:])
 		run.Last.Dot, run.Base, run.CarriedEnd = block.ReadDot(reader), reader.Uint(), reader.Uint()
+		if count := reader.Uint(); count > 0 {
+			run.Originals = Originals{CarrierCount: count, Version: block.Version{Time: reader.Uint(), HashPrefix: reader.Uint()}, Key: string(reader.Bytes())}
+		}
 		r.runs = append(r.runs, run)
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
@@ -174,6 +189,15 @@ func (j *Journal) changeRecord(change, undo func()) error {
 		apply(undo)
 	}
 	return err
+}
+
+// SetOriginals sets Run.Originals of writer. It is durable after the next Save.
+func (j *Journal) SetOriginals(writer block.Writer, originals Originals) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if index := j.findRun(writer); index >= 0 {
+		j.runs[index].Originals = originals
+	}
 }
 
 // ListRuns returns the runs, oldest first. It omits old ones that peers have confirmed.

@@ -301,6 +301,9 @@ func (d *Download) setTarget(target *Target) error {
 	kept = append(kept, next)
 	p.Passes, p.ListedThrough = kept, nil
 	d.inquiry, d.verifier, d.listedKeys, d.isSaved = inquiry{}, nil, nil, false
+	if !p.IsVerification && d.hasDotless() {
+		d.restartVerification()
+	}
 	return nil
 }
 

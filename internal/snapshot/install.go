@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -10,7 +11,7 @@ func (d *Download) describeSnapshot() (store.Snapshot, error) {
 	p := d.getPass()
 	file, err := d.openContext(p)
 	return store.Snapshot{
-		Genesis: p.Target.Genesis, Heads: p.Target.Heads, Purges: p.Target.Purges,
+		Genesis: p.Target.Genesis, Heads: p.Target.Heads, Purges: p.Target.Purges, HasDotless: p.Target.HasDotless, KnowsEveryBlock: p.Target.KnowsEveryBlock,
 		OmitsMarkers: d.progress.OmitsMarkers, HasEarlierTargets: d.progress.HasEarlierTargets,
 		BaseEnd: p.BaseEnd, SharedHeads: d.sharedHeads, Context: file, HasWholeContext: len(p.getContextBase()) == 0,
 	}, err
@@ -21,6 +22,7 @@ func (d *Download) startInstallation() (*store.Installation, error) {
 	if err != nil {
 		return nil, err
 	}
+	snapshot.Forks = &d.forks
 	return d.destination.StartInstallation(snapshot)
 }
 
@@ -63,7 +65,15 @@ func (d *Download) discardInstallation() {
 // Install merges a complete download into the destination.
 // No peer's block may have merged since the exclusive Next that completed it.
 // After store.ErrSnapshotOutdated or a storage failure, the download goes on with Next.
-func (d *Download) Install(ctx context.Context) (_ store.InstallResult, err error) {
+func (d *Download) Install(ctx context.Context) (store.InstallResult, error) {
+	for {
+		if result, err := d.installOnce(ctx); !errors.Is(err, store.ErrForkFound) {
+			return result, err
+		}
+	}
+}
+
+func (d *Download) installOnce(ctx context.Context) (_ store.InstallResult, err error) {
 	defer d.discardInstallation()
 	if d.installation == nil {
 		d.installation, err = d.startInstallation()

@@ -54,6 +54,10 @@ type inquiry struct {
 	// sharedHeads is store.Snapshot.SharedHeads, once unaskedHeads is empty.
 	sharedHeads  map[block.Hash]bool
 	unaskedHeads []block.Link
+	// forks has the answers about the purged versions of the keys up to purgeCheckedThrough, or of all if isPurgeChecked.
+	forks               store.ForkEvidence
+	purgeCheckedThrough []byte
+	isPurgeChecked      bool
 }
 
 // Next returns the next step for the current target. isExclusive says that the caller lets no peer's block merge until the
@@ -71,7 +75,7 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 		d.askAboutEarlierTargets, d.findBase, d.fetchContext,
 		func() (*Step, error) { return d.compareHistories(isExclusive) },
 		func() (*Step, error) { return d.fetchRanges(isExclusive) },
-		func() (*Step, error) { return d.fetchListedKeys(ctx) }, d.verifyKeys,
+		func() (*Step, error) { return d.fetchListedKeys(ctx) }, d.verifyKeys, d.askAboutPurgedVersions,
 	} {
 		step, err := findStep()
 		if err != nil {

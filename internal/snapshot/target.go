@@ -10,25 +10,30 @@ import (
 
 // Target is the history whose state a snapshot has.
 type Target struct {
-	// Digest names the target. It covers Heads, BlockCount and the witnesses of Purges.
+	// Digest names the target. It covers Heads, BlockCount, Purges and HasDotless.
 	Digest  block.ID
 	Genesis block.Hash
 	Heads   []block.Link
 	// BlockCount is the sum of the context.
 	BlockCount uint64
 	Purges     store.PurgeWitnesses
+	// HasDotless says that the dataset has blocks of format 1.
+	HasDotless bool
+	// KnowsEveryBlock says that the sender has collected purges, and can tell by hash which blocks it has merged. Digest omits it.
+	KnowsEveryBlock bool
 }
 
 // NewTarget returns the target of a pinned view.
 func NewTarget(view *store.View) Target {
-	t := Target{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.BlockCount, Purges: view.Purges.PurgeWitnesses}
+	t := Target{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.BlockCount, Purges: view.Purges.PurgeWitnesses, HasDotless: view.HasDotless()}
+	t.KnowsEveryBlock = len(t.Purges.Collected) > 0 && view.KnowsEveryBlock()
 	headsDigest := view.Digest()
 	t.Digest = block.Hash(sha256.Sum256(t.appendLastFields(headsDigest[:]))).ID()
 	return t
 }
 
 func (t *Target) appendLastFields(buffer []byte) []byte {
-	return t.Purges.Append(codec.AppendUints(buffer, t.BlockCount))
+	return t.Purges.Append(codec.AppendBool(codec.AppendUints(buffer, t.BlockCount), t.HasDotless))
 }
 
 // EncodeChunk returns t as a chunk, since any number of heads must get through a short connection.
@@ -38,7 +43,7 @@ func (t *Target) EncodeChunk() []byte {
 	for _, head := range t.Heads {
 		encoded = head.Dot.Append(append(encoded, head.Hash[:]...))
 	}
-	return appendDigest(t.appendLastFields(encoded))
+	return appendDigest(codec.AppendBool(t.appendLastFields(encoded), t.KnowsEveryBlock))
 }
 
 func readTarget(reader *codec.Reader) *Target {
@@ -50,8 +55,8 @@ func readTarget(reader *codec.Reader) *Target {
 		reader.Fill(t.Heads[i].Hash[:])
 		t.Heads[i].Dot = block.ReadDot(reader)
 	}
-	t.BlockCount, t.Purges = reader.Uint(), store.ReadPurgeWitnesses(reader)
-	if len(t.Heads) == 0 || t.BlockCount > block.MaxTime {
+	t.BlockCount, t.HasDotless, t.Purges = reader.Uint(), reader.Bool(), store.ReadPurgeWitnesses(reader)
+	if t.KnowsEveryBlock = reader.Bool(); len(t.Heads) == 0 || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))
 	}
 	return t

@@ -69,8 +69,14 @@ func (v *verifier) selectListedRanges(request *Request) {
 
 // needsVerification reports whether the download may omit keys that the installation needs.
 func (d *Download) needsVerification() bool {
-	p := &d.progress
-	return p.IsVerification || !defect.IsEnabled(defect.NoRangeDigests) && (p.IsUnproven || p.OmitsMarkers && d.destination.View().End > 0)
+	p, isEmpty := &d.progress, d.destination.View().End == 0
+	omitsDotless := d.hasDotless() && (!isEmpty || p.HasEarlierTargets)
+	return p.IsVerification || !defect.IsEnabled(defect.NoRangeDigests) && (p.IsUnproven || p.OmitsMarkers && !isEmpty || omitsDotless)
+}
+
+// hasDotless reports whether the dataset has versions with the zero dot. Every base counts them, so only a verification finds the new ones.
+func (d *Download) hasDotless() bool {
+	return d.GetTarget().HasDotless || d.destination.View().HasDotless()
 }
 
 // IsVerified reports whether a complete download has every key in which its target differs from this replica, before Install.
@@ -82,7 +88,7 @@ func (d *Download) IsVerified() bool {
 func (d *Download) restartVerification() {
 	p := &d.progress
 	p.IsVerified, p.HasVerifiedEarlierTarget, p.VerifiedThrough, p.VerifiedEnd = false, false, nil, d.destination.View().End
-	d.verifier, d.isSaved = nil, false
+	d.verifier, d.isSaved, d.purgeCheckedThrough, d.isPurgeChecked = nil, false, nil, false
 }
 
 // verifyKeys returns the next request of the verification. The keys that it has queued are downloaded by then.
@@ -187,7 +193,7 @@ func (d *Download) compareDigests(chunk *Chunk) error {
 		}
 		// The filter has taken this replica to have those versions.
 		isKnown, err := d.areVersionsKnown(expected.key, expected.omitted, expected.local)
-		if !isKnown {
+		if !isKnown || expected.needsOlderNames() {
 			d.queueKey(expected.key)
 		}
 		return err
@@ -327,6 +333,16 @@ type expectedKey struct {
 	isStored          bool
 	// local has the local versions and markers, the greatest first.
 	local []store.Entry
+	// names are those of the download, if isStored.
+	names store.NameSet
+}
+
+// needsOlderNames reports whether only a name that the download omits can remove a local version, since that has the zero dot.
+func (e *expectedKey) needsOlderNames() bool {
+	return slices.ContainsFunc(e.local, func(entry store.Entry) bool {
+		name := store.MakeName(entry.Version)
+		return entry.Dot.IsLegacy() && name.Compare(e.names.Floor) <= 0 && !e.names.Contains(name) && !slices.Contains(e.versions, entry.Version)
+	})
 }
 
 // visitExpectedKeys calls visit for each local or stored key of interval, in ascending order. The intervals of one cursor ascend.
@@ -346,6 +362,9 @@ func (d *Download) visitExpectedKeys(cursor **layerCursor, interval Interval, vi
 	storedKey, storedError := (*cursor).findKeyAfter(interval.After)
 	var expected expectedKey
 	addStored := func(version store.SnapshotVersion) (bool, error) {
+		if version.Names != nil {
+			expected.names = *version.Names
+		}
 		if version.Version != (block.Version{}) && !version.IsMarker() {
 			if expected.versions = append(expected.versions, version.Version); version.Content == nil {
 				expected.omitted = append(expected.omitted, version.Version)

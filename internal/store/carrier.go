@@ -22,6 +22,20 @@ type carriedVersion struct {
 // pendingVersions has the versions that the earlier blocks of a record write. Those that they supersede have no operation.
 type pendingVersions map[carriedVersion]pendingVersion
 
+// committedKeys has the live versions of keys before a record. A lookup passes each version that the index has yet to compact away.
+type committedKeys map[string][]Entry
+
+// findCommitted fills c, unless it is nil.
+func (s *Store) findCommitted(c committedKeys, key []byte) (live []Entry, err error) {
+	live, found := c[string(key)]
+	if !found {
+		if live, err = s.state.FindCommittedVersions(key); err == nil && c != nil {
+			c[string(key)] = live
+		}
+	}
+	return live, err
+}
+
 type pendingVersion struct {
 	author    []byte
 	operation *block.Operation
@@ -40,7 +54,7 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 	if err := merged.DecodeValues(); err != nil {
 		return err
 	}
-	pending := make(pendingVersions)
+	pending, committed := make(pendingVersions), make(committedKeys)
 	for index := range merged.Blocks {
 		content, hash := &merged.Blocks[index], &merged.Hashes()[index]
 		isBlind := !needsOutcomes(*content) || defect.IsEnabled(defect.BlindCarrier)
@@ -50,7 +64,7 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 			outcome := state.OutcomeAdded
 			if !isBlind && !operation.Purged {
 				var live []Entry
-				if outcome, live, err = s.findCarryOutcome(content, hash, i, pending); err != nil {
+				if outcome, live, err = s.findCarryOutcome(content, hash, i, pending, committed); err != nil {
 					return err
 				}
 				// No feed, revert or digest would show that a peer's carrier has replaced the content of a live version.
@@ -84,9 +98,9 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 
 // findCarryOutcome returns the outcome of operation index of content after the latest commit and pending, and the committed
 // live versions of its key. A carrier needs no hash.
-func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int, pending pendingVersions) (outcome state.CarryOutcome, live []Entry, err error) {
+func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int, pending pendingVersions, committed committedKeys) (outcome state.CarryOutcome, live []Entry, err error) {
 	key, version := content.Operations[index].Key, content.GetVersion(index, hash)
-	if live, err = s.state.FindCommittedVersions(key); err != nil {
+	if live, err = s.findCommitted(committed, key); err != nil {
 		return 0, nil, err
 	}
 	isLive := func(version block.Version) bool {
@@ -97,6 +111,9 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 	}
 	if isLive(version) {
 		return state.OutcomeRepeated, live, nil
+	}
+	if content.IsCarrier() && content.Origin.IsAncestor {
+		return state.OutcomeObsolete, live, nil // The original has merged, so its name is not needed.
 	}
 	// The count of the dot stands for another block if content is the original, or if the original would have removed a live version.
 	var origin block.Dot
@@ -111,7 +128,7 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 		isSuperseded = isSuperseded && !IsFilledPosition(position)
 	}
 	if !isSuperseded && err == nil {
-		isSuperseded, err = s.IsSuperseded(key, version, origin)
+		isSuperseded, err = s.isAbsentSuperseded(key, version, origin)
 	}
 	if isSuperseded {
 		outcome = state.OutcomeObsolete
@@ -139,7 +156,7 @@ func (s *Store) hasOtherContent(carrier *block.Block, index int, live []Entry, p
 // changesState reports whether a merge of carrier would add or remove a version. The caller holds commitMutex.
 func (s *Store) changesState(carrier *block.Block) (bool, error) {
 	for i, operation := range carrier.Operations {
-		outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil)
+		outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil, nil)
 		isSuperseded := func(entry Entry) bool { return slices.Contains(operation.Supersedes, entry.Version) }
 		if err != nil || outcome == state.OutcomeAdded || slices.ContainsFunc(live, isSuperseded) || s.wouldAddAuthor(operation.Key, carrier.GetVersion(i, nil), carrier.Author, live) {
 			return err == nil, err
@@ -226,7 +243,7 @@ func (s *Store) ListUnknownOperations(content *block.Block, hash *block.Hash) (i
 	s.LockPositions()
 	defer s.UnlockPositions()
 	for i := range content.Operations {
-		outcome, _, err := s.findCarryOutcome(content, hash, i, nil)
+		outcome, _, err := s.findCarryOutcome(content, hash, i, nil, nil)
 		if err != nil {
 			return nil, err
 		}

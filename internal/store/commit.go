@@ -149,7 +149,7 @@ func (s *Store) makeView(generation uint64) *View {
 		digestCache:     new(digestCache),
 		History:         s.frontier.History,
 		Fills:           s.frontier.Fills,
-		HasDotless:      s.frontier.HasDotless,
+		DotlessEnd:      s.frontier.DotlessEnd,
 		Purges:          s.frontier.Purges,
 		SnapshotCount:   s.snapshotCount,
 		CorrectionCount: s.frontier.CorrectionCount,

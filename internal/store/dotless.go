@@ -2,58 +2,93 @@ package store
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/store/frontier"
-	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/retirement"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // A block of format 1 has the zero dot, which no context counts. A store without a hole knows all its blocks by hash, and merges such
-// a block like any other. A hole covers the zero dot, so a store with one gets those versions from a verification, or from carriers.
+// a block like any other. A store with a hole drops it, since the hole may have it. A block with a dot then stays staged above an unknown
+// parent of format 1, until a peer names a merged descendant of that parent, or a state merge brings both.
+// The blocks of format 1 that were staged before the first hole wait for their ancestors in the same way, and are then carried.
 
 // JoinDotlessHeads durably commits a join block above all heads if one of them has the zero dot. A replica with a hole merges
 // no such block, so its heads could never equal these.
 func (s *Store) JoinDotlessHeads() error {
-	if !slices.ContainsFunc(s.GetLatestView().Heads, func(head Head) bool { return head.Dot.IsLegacy() }) {
+	if !hasDotlessHead(s.GetLatestView().Heads) {
 		return nil
 	}
 	return s.commitDurably(func() error { return s.commitAboveHeads(&block.Block{}) })
 }
 
-// MayLackDotlessVersions reports whether the state needs a verification with a relay, since a hole covers blocks with the zero dot that it may lack.
-func (v *View) MayLackDotlessVersions() bool { return v.HasDotless && v.CoversZeroDot() }
+// HasDotless reports whether the dataset has blocks of format 1.
+func (v *View) HasDotless() bool { return v.DotlessEnd > 0 }
 
-// RecordDotlessVerification ends MayLackDotlessVersions with the next Sync.
-func (s *Store) RecordDotlessVerification() error {
-	return s.withCommitLock(func() error {
-		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{frontier.MakeDotlessMutation(false)}}, nil)
-	})
-}
-
-// requireVerificationForParents adds RequireVerification to record if a hole covers one of its parents by the zero dot alone.
-// That parent may be new, as when a relay is upgraded after others, and under constant writes no digest would show it.
-// The caller holds commitMutex.
-func (s *Store) requireVerificationForParents(record *mergelog.Record) {
-	if record.IsLocal || !s.frontier.CoversZeroDot() {
-		return
-	}
-	for i, position := range record.Merged.ExternalPositions {
-		if position == unknownPosition && record.Merged.Dots[i].IsLegacy() {
-			record.Mutations = append(record.Mutations, mergelog.Mutation{Key: keyspace.Setting + verificationSetting, Value: codec.AppendUints(nil, 0)})
-			s.verification.isRequiredByMerge.Store(true)
-			return
+// ListDotless returns the readable blocks of format 1 among positions.
+func (s *Store) ListDotless(positions Range) (dotless []Range) {
+	positions.End = min(positions.End, s.View().DotlessEnd)
+	// The caller meets a failed read again.
+	_ = s.visitLogBackward(positions, mergelog.DecodeLinks, func(source *LogPack, index int) bool {
+		position, last := source.First+uint64(index), len(dotless)-1
+		switch {
+		case !source.GetBlockLink(index).Dot.IsLegacy():
+		case last >= 0 && dotless[last].First == position+1:
+			dotless[last].First = position
+		default:
+			dotless = append(dotless, Range{First: position, End: position + 1})
 		}
-	}
+		return true
+	})
+	slices.Reverse(dotless)
+	return dotless
 }
 
-// restageForHole has the staged blocks ingested again, if they may be or wait for blocks that a hole now covers by their zero dot.
+// CountDotless returns the number of log positions that the context does not count, in a dataset with blocks of format 1.
+// It is exact without a state merge.
+func (v *View) CountDotless() uint64 {
+	if !v.HasDotless() {
+		return 0
+	}
+	return v.End - min(v.End, v.BlockCount)
+}
+
+// FindDotlessWitness returns the heads of a short prefix of the log that includes positions, with dots if possible.
+// A peer that has merged them has the blocks at positions, although it may not know their hashes.
+func (s *Store) FindDotlessWitness(positions []uint64) []block.Ref {
+	var end uint64
+	for _, position := range positions {
+		if IsFilledPosition(position) {
+			position = GetFilledHoleEnd(position) - 1
+		}
+		end = max(end, position+1)
+	}
+	view := s.View()
+	witness := view.Heads
+	sort.Search(int(view.End-min(view.End, end)), func(offset int) bool {
+		prefix, err := s.ReadPrefix(end + uint64(offset))
+		isWitness := err == nil && prefix.End >= end && !hasDotlessHead(prefix.Heads)
+		if isWitness {
+			witness = prefix.Heads
+		}
+		return isWitness
+	})
+	return ListRefs(witness)
+}
+
+func hasDotlessHead(heads []Head) bool {
+	return slices.ContainsFunc(heads, func(head Head) bool { return head.Dot.IsLegacy() })
+}
+
+// restageForHole has the staged blocks ingested again, if a hole may now cover some by their zero dot.
 // The caller holds commitMutex.
 func (s *Store) restageForHole() error {
-	if !s.latest.MayLackDotlessVersions() || s.frontier.Staging.CountBlocks() == 0 {
+	if s.frontier.DotlessEnd == 0 || !s.frontier.CoversZeroDot() || s.frontier.Staging.CountBlocks() == 0 {
 		return nil
 	}
 	return s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListRestagingMutations()}, nil)
@@ -70,14 +105,105 @@ func (s *Store) addHole(change func() error) error {
 	})
 }
 
-// carryDotless decodes the keys of p, and carries the blocks that a hole covers by their zero dot alone. No peer may have them.
-// The caller holds commitMutex.
-func (s *Store) carryDotless(p *pack.Pack) (carriedCount int, err error) {
-	carriers, err := p.ListCarriers(func(i int) bool { return p.Blocks[i].Dot.IsLegacy() && s.frontier.CoversZeroDot() })
+// resolveDotless decodes the keys of p, a staged pack. In a store with a hole it marks those of its blocks of format 1 as merged whose
+// versions are known here, or whose parents are merged. It carries the latter, since no peer may have them. The caller holds commitMutex.
+func (s *Store) resolveDotless(p *pack.Pack) (hasCommitted bool, err error) {
+	if err := p.DecodeKeys(); err != nil || !s.frontier.CoversZeroDot() {
+		return false, err
+	}
+	isMerged, isReady := make([]bool, len(p.Table)), make([]bool, p.Len())
+	var resolved []block.ID
+	for i := range p.Table {
+		ref, index := p.GetLink(i).Ref(), i-p.ExternalCount
+		if _, isMerged[i], err = s.findMerged(ref, 0); err != nil {
+			return false, err
+		}
+		if isMerged[i] || index < 0 || !ref.Dot.IsLegacy() {
+			continue
+		}
+		isReady[index] = !slices.ContainsFunc(p.Parents(index), func(parent uint16) bool { return !isMerged[parent] })
+		if isMerged[i] = isReady[index]; !isMerged[i] {
+			if isMerged[i], err = s.hasVersionsOf(&p.Blocks[index], &p.Table[i]); err != nil {
+				return false, err
+			}
+		}
+		if isMerged[i] {
+			resolved = append(resolved, ref.ID)
+		}
+	}
+	if len(resolved) == 0 {
+		return false, nil
+	}
+	carriers, err := p.ListCarriers(func(index int) bool { return isReady[index] })
+	if err == nil {
+		_, err = s.carryUnmerged(carriers)
+	}
 	if err != nil {
+		return false, err
+	}
+	return true, s.markPruned(resolved)
+}
+
+// hasVersionsOf reports whether content writes a version, and each one is live or named. The caller holds commitMutex.
+func (s *Store) hasVersionsOf(content *block.Block, hash *block.Hash) (bool, error) {
+	for i := range content.Operations {
+		if outcome, _, err := s.findCarryOutcome(content, hash, i, nil, nil); err != nil || outcome == state.OutcomeAdded {
+			return false, err
+		}
+	}
+	return len(content.Operations) > 0, nil
+}
+
+// resolveJournalParents marks the parents of format 1 of the journal's blocks as merged. A catch-up has brought the writes below them,
+// except the device's unconfirmed ones, which it therefore first carries again.
+func (s *Store) resolveJournalParents() error {
+	view := s.View()
+	if !view.CoversZeroDot() {
+		return nil
+	}
+	unmerged, err := s.listUnmergedRuns(false)
+	var parents []block.ID
+	for i := 0; i < len(unmerged) && err == nil; i++ {
+		err = s.visitSpan(unmerged[i].getSpan(), func(p *pack.Pack) error {
+			for index := range p.ExternalCount {
+				if p.Dots[index].IsLegacy() {
+					parents = append(parents, p.Table[index].ID())
+				}
+			}
+			carriers, err := p.ListCarriers(func(index int) bool { return p.Blocks[index].IsCarrier() && p.Blocks[index].Origin.IsAncestor })
+			if len(carriers) == 0 || err != nil {
+				return err
+			}
+			if err := s.requireSpace(localCopyCount*int64(len(p.Payload)), SpaceCritical); err != nil {
+				return err
+			}
+			return s.withGeneration(view.Generation, func() error {
+				_, err := s.carryUnmerged(carriers)
+				return err
+			})
+		})
+	}
+	if len(parents) == 0 || err != nil {
+		return err
+	}
+	return s.withGeneration(view.Generation, func() error { return s.markPruned(parents) })
+}
+
+// countDeliveredOriginals returns the number of carriers whose loss costs no write, since the store has their originals.
+func (s *Store) countDeliveredOriginals(originals journal.Originals) (uint64, error) {
+	if originals.CarrierCount == 0 {
+		return 0, nil
+	}
+	live, err := s.FindVersions([]byte(originals.Key))
+	// A carrier that has added the version proves nothing about the earlier ones.
+	isMerged := slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == originals.Version && entry.Dot.IsLegacy() })
+	if !isMerged && err == nil {
+		isMerged, err = s.IsSuperseded([]byte(originals.Key), originals.Version, block.Dot{})
+	}
+	if !isMerged {
 		return 0, err
 	}
-	return s.carryUnmerged(carriers)
+	return originals.CarrierCount, nil
 }
 
 // unmergedDotlessSetting has the highest count of recordUnmergedDotless.

@@ -19,6 +19,7 @@ func (s *Store) addFilledCarriers(record *mergelog.Record, p *pack.Pack, first u
 	view := s.latest
 	for index := range slices.Backward(p.Blocks) {
 		content, position := &p.Blocks[index], first+uint64(index)
+		record.Mutations = state.AppendCarriedBlock(record.Mutations, content)
 		for i := 0; i < len(content.Operations) && content.IsCarrier(); i++ {
 			key, version := content.Operations[i].Key, content.GetVersion(i, nil)
 			known, found, err := s.state.FindCarrierPosition(key, version)

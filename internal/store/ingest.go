@@ -26,6 +26,8 @@ const (
 	stateStaged
 	stateToMerge
 	stateToStage
+	// stateCovered is an unknown block of format 1, which a hole may have. It is dropped, and its children lack it.
+	stateCovered
 )
 
 // classification is indexed like the pack's table.
@@ -39,6 +41,14 @@ type classification struct {
 	// counts has the context's count of each of writers.
 	writers block.WriterIndex
 	counts  []uint64
+}
+
+func (c *classification) replaceState(old, next blockState) {
+	for i, state := range c.states {
+		if state == old {
+			c.states[i] = next
+		}
+	}
 }
 
 func (c *classification) findCount(s *Store, writer block.Writer) (uint64, error) {
@@ -76,6 +86,8 @@ type ingestOrigin struct {
 	local  bool
 	// skipsStaging drops the blocks that cannot merge.
 	skipsStaging bool
+	// stagesDotless keeps the blocks of format 1 that a hole may have.
+	stagesDotless bool
 }
 
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
@@ -85,10 +97,11 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if err != nil {
 		return IngestResult{}, err
 	}
-	for i, state := range classes.states {
-		if origin.skipsStaging && state == stateToStage {
-			classes.states[i] = stateAbsent
-		}
+	if origin.stagesDotless {
+		classes.replaceState(stateCovered, stateToStage)
+	}
+	if origin.skipsStaging {
+		classes.replaceState(stateToStage, stateAbsent)
 	}
 	result, err := s.prepareIngest(record, &change, p, classes, now)
 	if err != nil || result.Merged+result.Staged == 0 {
@@ -104,7 +117,6 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 // commitMerge is commit for a record that may merge blocks.
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
-		s.requireVerificationForParents(record)
 		repeated, err := s.countBlocks(record)
 		if err == nil {
 			err = s.addCarryOutcomes(record, repeated)
@@ -129,7 +141,7 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 		return result, err
 	}
 	for _, state := range states {
-		if state == stateMerged || state == stateStaged {
+		if state == stateMerged || state == stateStaged || state == stateCovered {
 			result.Duplicates++
 		}
 	}
@@ -140,7 +152,7 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 	}
 	if toStage != nil {
 		externalStates := mergelog.SelectExternals(p, toStage, classes.states)
-		if change.Stage(toStage, func(i int) bool { return externalStates[i] == stateAbsent }, now) {
+		if change.Stage(toStage, func(i int) bool { return externalStates[i] == stateAbsent || externalStates[i] == stateCovered }, now) {
 			result.Staged, err = toStage.Len(), s.copyOwnStaged(toStage)
 		}
 	}
@@ -214,11 +226,11 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		minPosition = max(minPosition, classes.positions[parent])
 	}
 	ref, state := p.GetLink(tableIndex).Ref(), stateAbsent
-	if !isNew && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
+	if (!isNew || ref.Dot.IsLegacy() && s.frontier.CoversZeroDot()) && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
 		var isMerged bool
 		var err error
 		if mergeable || len(s.frontier.Holes) > 0 {
-			classes.positions[tableIndex], isMerged, err = s.findCovered(ref, minPosition)
+			classes.positions[tableIndex], isMerged, err = s.findMerged(ref, minPosition)
 		}
 		if err == nil {
 			state, err = s.findState(ref.ID, isMerged)
@@ -243,6 +255,8 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 	}
 	switch {
 	case state != stateAbsent:
+	case ref.Dot.IsLegacy() && s.frontier.CoversZeroDot():
+		state = stateCovered
 	case mergeable:
 		state = stateToMerge
 	default:

@@ -18,7 +18,9 @@ type joinSide struct {
 	purges  PurgeWitnesses
 	// hasUnsharedCollectedPurge says that the holder lacks a purge whose marker this side does not have.
 	hasUnsharedCollectedPurge bool
-	findFloor                 func() Name
+	// hasMerged is false if a count of dot may stand for another block than that of held. It is nil outside an installation.
+	hasMerged func(held Entry, dot block.Dot) bool
+	findFloor func() Name
 	// countsBlock reports whether this side's context counts the block with dot, at a local log position. It holds for the zero dot.
 	countsBlock func(dot block.Dot, position uint64) bool
 	// holder is nil if it has no context.
@@ -45,8 +47,10 @@ func (s *joinSide) hasForgotten(held Entry) bool {
 		isSuccessor := func(entry Entry) bool {
 			return isLater(entry) && (entry.Purged && isPurgeable || !entry.Purged && isBelowFloor && !dot.IsLegacy()) && s.isUnshared(entry)
 		}
-		hasCause := s.hasUnsharedCollectedPurge && isPurgeable || slices.ContainsFunc(s.entries, isSuccessor)
-		return (hasCause || defect.IsEnabled(defect.AbsenceDeletes)) && s.countsBlock(dot, position)
+		if slices.ContainsFunc(s.entries, isSuccessor) || defect.IsEnabled(defect.AbsenceDeletes) {
+			return s.countsBlock(dot, position)
+		}
+		return s.hasUnsharedCollectedPurge && isPurgeable && s.countsBlock(dot, position) && (s.hasMerged == nil || s.hasMerged(held, dot))
 	}
 	return defect.IsEnabled(defect.DropConcurrentVersions) && s.holder != nil && !held.IsInstalled() ||
 		isImplied(held.Dot, held.Position) || !held.Origin.IsLegacy() && isImplied(held.Origin, noPosition)

@@ -30,12 +30,15 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	s.mutex.RLock()
 	horizonEnd := s.frontier.Horizon.End
 	s.mutex.RUnlock()
-	if found || err != nil || minPosition >= horizonEnd || defect.IsEnabled(defect.ForgetPrunedBlocks) {
+	if found || err != nil || horizonEnd == 0 || !ref.Dot.IsLegacy() && (minPosition >= horizonEnd || defect.IsEnabled(defect.ForgetPrunedBlocks)) {
 		return position, found, err
 	}
 	if ref.Dot.IsLegacy() {
 		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, ref.ID))
-		return unknownPosition, value != nil, err
+		if found = value != nil; !found && err == nil {
+			_, found, err = s.findStored(s.GetLatestView(), ref.ID)
+		}
+		return unknownPosition, found, err
 	}
 	if found, err = s.isCounted(causal.Unstored, ref.Dot); found {
 		if view := s.GetLatestView(); view.knowsAllHashes() {
@@ -45,9 +48,9 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	return unknownPosition, found, err
 }
 
-// findCovered is findMerged for a block whose dot is known, unlike that of a CID. A hole covers every block with the zero dot.
-func (s *Store) findCovered(ref block.Ref, minPosition uint64) (position uint64, found bool, err error) {
-	if position, found, err = s.findMerged(ref, minPosition); found || err != nil || !ref.Dot.IsLegacy() {
+// findCovered is findMerged for a block whose dot is known, unlike that of a CID. It also finds each block with the zero dot that a hole may have.
+func (s *Store) findCovered(ref block.Ref) (position uint64, found bool, err error) {
+	if position, found, err = s.findMerged(ref, 0); found || err != nil || !ref.Dot.IsLegacy() {
 		return position, found, err
 	}
 	return unknownPosition, s.GetLatestView().CoversZeroDot(), nil
@@ -100,7 +103,7 @@ func (s *Store) IsStored(ref block.Ref) (bool, error) {
 	if staged, err := s.isStaged(ref.ID); staged || err != nil {
 		return staged, err
 	}
-	_, merged, err := s.findCovered(ref, 0)
+	_, merged, err := s.findCovered(ref)
 	return merged, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -161,21 +162,30 @@ func (s migratedStore) WriteIndex(write func(*index.Run) error) error {
 	})
 }
 
-func (s migratedStore) CommitCarriers(carriers []*block.Block, isForced bool) error {
+func (s migratedStore) CommitCarriers(carriers []*block.Block) error {
 	return s.commitDurably(func() error {
-		if isForced {
-			return s.commitAboveHeads(carriers...)
-		}
 		_, err := s.carryUnmerged(carriers)
 		return err
 	})
+}
+
+func (s migratedStore) CarryOwnWrites(carriers []*block.Block) error {
+	if err := s.commitDurably(func() error { return s.commitAboveHeads(carriers...) }); err != nil {
+		return err
+	}
+	// A repeated migration may follow other local writes.
+	first, last := carriers[0], carriers[len(carriers)-1]
+	if run, _ := s.journal.FindRun(last.Dot.Writer); first.Dot.Writer == last.Dot.Writer && run.Originals.CarrierCount+1 == first.Dot.Sequence {
+		s.journal.SetOriginals(last.Dot.Writer, journal.Originals{CarrierCount: last.Dot.Sequence, Key: string(last.Operations[0].Key), Version: last.GetVersion(0, nil)})
+	}
+	return nil
 }
 
 func (s migratedStore) Stage(p *pack.Pack) error {
 	return s.commitDurably(func() error {
 		err := p.DecodeKeys()
 		if err == nil {
-			_, err = s.ingest(p, ingestOrigin{}, s.options.Now())
+			_, err = s.ingest(p, ingestOrigin{stagesDotless: true}, s.options.Now())
 		}
 		return err
 	})
@@ -194,7 +204,7 @@ func (s *Store) checkPositionsAreMigrated() error {
 
 func (s migratedStore) RestageForHole() error {
 	return s.commitDurably(func() error {
-		_ = s.saveHoleHeads(s.frontier.History) // They depend on HasDotless. The next prune repeats a failure.
+		_ = s.saveHoleHeads(s.frontier.History) // An earlier format has not saved them. The next prune repeats a failure.
 		return s.restageForHole()
 	})
 }

@@ -66,7 +66,7 @@ func (s *testStore) requireContent(expected replicaContent) (hasWrite bool) {
 	maps.DeleteFunc(expectedState, func(key string, _ []modelVersion) bool { return !isMigrated && strings.HasPrefix(key, "staged/") })
 	requireEqualStates(s.t, actual.state, expectedState)
 	if s.IsRebuilt() || isMigrated && (len(actual.view.Heads) != 1 || actual.view.Heads[0].Dot.IsLegacy() || actual.view.StagedCount != expected.view.StagedCount ||
-		actual.view.HasDotless != expected.view.HasDotless || actual.view.Replication.CountUnreplicated() < expected.view.Replication.CountUnreplicated()) {
+		actual.view.HasDotless() != expected.view.HasDotless() || actual.view.Replication.CountUnreplicated() < expected.view.Replication.CountUnreplicated()) {
 		s.t.Fatalf("view = %+v with IsRebuilt = %t, expected %+v", actual.view, s.IsRebuilt(), expected.view)
 	}
 	return hasWrite

@@ -59,11 +59,16 @@ func (s *Store) PutNames(sets []KeyNames) error {
 // IsSuperseded reports whether the latest commit has superseded a version of key: it is not live, and is named or implied by
 // hasForgotten. origin is the dot of the block that wrote it. A zero origin is decided by the name alone.
 // The result is exact while the caller excludes commits, as it does under commitMutex.
-func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot) (_ bool, err error) {
+func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot) (bool, error) {
 	entries, err := s.state.FindCommittedEntries(key)
 	if err != nil || slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version == version }) {
 		return false, err
 	}
+	return s.isAbsentSuperseded(key, version, origin)
+}
+
+// isAbsentSuperseded is IsSuperseded for a version that is not live.
+func (s *Store) isAbsentSuperseded(key []byte, version block.Version, origin block.Dot) (_ bool, err error) {
 	names, err := s.state.NewNameReader()
 	if err != nil {
 		return false, err
@@ -71,6 +76,10 @@ func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot
 	defer func() { err = errors.Join(err, names.Close()) }()
 	if isNamed := names.IsNamed(key, version); isNamed || origin.IsLegacy() {
 		return isNamed, nil
+	}
+	entries, err := s.state.FindCommittedEntries(key)
+	if err != nil {
+		return false, err
 	}
 	counted, err := s.FindContextEntry(origin.Writer)
 	purges := s.GetLatestView().Purges

@@ -230,6 +230,9 @@ func (s *Store) MergeJournal() error {
 func (s *Store) CarryJournal() error {
 	s.carryMutex.Lock()
 	defer s.carryMutex.Unlock()
+	if err := s.resolveJournalParents(); err != nil {
+		return err
+	}
 	if err := s.MergeJournal(); err != nil {
 		return err
 	}
@@ -242,6 +245,10 @@ func (s *Store) CarryJournal() error {
 	var hasLostAncestor bool
 	generation := s.View().Generation
 	for _, run := range unmerged {
+		deliveredCount, err := s.countDeliveredOriginals(run.Originals)
+		if err != nil {
+			return err
+		}
 		if err := s.carrySpan(run.getSpan(), generation, func(carriers []*block.Block) error {
 			carriedCount, err := s.carryUnmerged(carriers)
 			loss.ReissuedCount += uint64(carriedCount)
@@ -254,7 +261,7 @@ func (s *Store) CarryJournal() error {
 		if s.needsCarriers(run) {
 			writers = append(writers, run.GetWriter())
 		}
-		for _, missing := range s.journal.ListMissing(max(run.Base+run.countedCount, s.journal.GetProgress().PeerNumber)) {
+		for _, missing := range s.journal.ListMissing(max(run.Base+max(run.countedCount, deliveredCount), s.journal.GetProgress().PeerNumber)) {
 			if missing.Writer == run.GetWriter() {
 				loss.LostCount += missing.Len()
 			}

@@ -22,7 +22,7 @@ func (c *parentCache) getSlot(id block.ID) *cachedParent {
 	return &c[binary.LittleEndian.Uint16(id[:])%parentCacheSlots]
 }
 
-// findMergedParent is findCovered for a parent of a received block. The caller holds commitMutex.
+// findMergedParent is findMerged for a parent of a received block. The caller holds commitMutex.
 func (s *Store) findMergedParent(ref block.Ref) (position uint64, found bool, err error) {
 	// A stored block keeps its position until it is pruned, and so falls below the horizon.
 	horizonEnd := s.frontier.Horizon.End
@@ -31,7 +31,7 @@ func (s *Store) findMergedParent(ref block.Ref) (position uint64, found bool, er
 			return slot.position, true, nil
 		}
 	}
-	position, found, err = s.findCovered(ref, 0)
+	position, found, err = s.findMerged(ref, 0)
 	if found && err == nil && position > horizonEnd && position < s.state.GetCheckpointEnd() {
 		if s.parents == nil {
 			s.parents = new(parentCache)

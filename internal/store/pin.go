@@ -34,8 +34,12 @@ func (s *Store) NewPin() (*Pin, error) {
 }
 
 // Contains reports whether a block is part of the pinned history. A hole covers the zero dot, unless its hash is known and later.
+// For a result of MakeVersionRef it is false only if no later view has the block either.
 func (p *Pin) Contains(ref block.Ref) (bool, error) {
-	position, found, err := p.store.findCovered(ref, 0)
+	if isVersionRef(ref) {
+		return p.store.hasVersionBlock(ref)
+	}
+	position, found, err := p.store.findCovered(ref)
 	switch {
 	case err != nil || !found || position >= p.View.End:
 		return false, err

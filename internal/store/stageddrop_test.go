@@ -30,7 +30,7 @@ func (s *testStore) requireCarried(h *history, blocks blockSet) {
 	s.t.Helper()
 	for _, b := range h.blocks {
 		for i := 0; blocks[b.hash] && i < len(b.Operations); i++ {
-			if outcome, _, err := s.findCarryOutcome(b.MakeCarrier(&b.hash), nil, i, nil); outcome == state.OutcomeAdded || err != nil {
+			if outcome, _, err := s.findCarryOutcome(b.MakeCarrier(&b.hash), nil, i, nil, nil); outcome == state.OutcomeAdded || err != nil {
 				s.t.Fatalf("key %q of block %s has the outcome %d, %v, expected a live or superseded version", b.Operations[i].Key, b.hash, outcome, err)
 			}
 		}

@@ -186,7 +186,7 @@ func (s *successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.B
 // findRetiredStatus returns the status of block index of p after the latest commit.
 func (s *Store) findRetiredStatus(p *pack.Pack, index int, acceptsStaged bool) (retirement.BlockStatus, error) {
 	ref := p.GetBlockLink(index).Ref()
-	position, isCovered, err := s.findCovered(ref, 0)
+	position, isCovered, err := s.findCovered(ref)
 	// A clone may have raised the count, and each author checks its own.
 	if err != nil || isCovered && (position != unknownPosition || !ref.Dot.IsLegacy() && !s.isOwn(&p.Blocks[index])) {
 		return retirement.StatusSafe, err

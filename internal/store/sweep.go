@@ -10,7 +10,7 @@ import (
 )
 
 func (s *Store) getStagingReader() staging.Reader {
-	return staging.Reader{GetValue: s.state.GetLatest, FindParent: func(ref block.Ref) (uint64, bool, error) { return s.findCovered(ref, 0) }}
+	return staging.Reader{GetValue: s.state.GetLatest, FindParent: func(ref block.Ref) (uint64, bool, error) { return s.findMerged(ref, 0) }}
 }
 
 // sweepStaging examines one staged pack, and merges its ready blocks. It reports false if no sweep is due. The caller holds commitMutex.
@@ -25,7 +25,9 @@ func (s *Store) sweepStaging() (bool, error) {
 		}
 		return true, s.restagePack()
 	}
-	record, err := s.sweeper.Step(area, s.getStagingReader(), s.frontier.End)
+	reader := s.getStagingReader()
+	reader.HasHole = s.frontier.CoversZeroDot()
+	record, err := s.sweeper.Step(area, reader, s.frontier.End)
 	if err != nil {
 		return false, err
 	}
@@ -51,12 +53,13 @@ func (s *Store) restagePack() error {
 	p, err := change.TakeOldPack(s.getStagingReader())
 	var result IngestResult
 	if p != nil && err == nil {
-		// A commit of carriers outdates change, so the next step takes the pack again.
-		if carriedCount, err := s.carryDotless(p); carriedCount > 0 || err != nil {
+		// A commit outdates change, so the next step takes the pack again.
+		if hasCommitted, err := s.resolveDotless(p); hasCommitted || err != nil {
 			return err
 		}
 		var classes *classification
 		if classes, err = s.classify(p); err == nil {
+			classes.replaceState(stateCovered, stateToStage)
 			result, err = s.prepareIngest(record, &change, p, classes, s.options.Now())
 		}
 	}

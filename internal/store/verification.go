@@ -2,7 +2,6 @@ package store
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -37,17 +36,6 @@ type VerificationRecord struct {
 type verificationCache struct {
 	mutex  sync.Mutex
 	record *VerificationRecord
-	// isRequiredByMerge says that a commit has required a verification, which record does not show yet.
-	isRequiredByMerge atomic.Bool
-}
-
-// require needs mutex.
-func (c *verificationCache) require() {
-	next := VerificationRecord{IsRequired: true, requirementCount: 1}
-	if c.record != nil {
-		next.requirementCount += c.record.requirementCount
-	}
-	c.record = &next
 }
 
 // ReadVerificationRecord reads the index at most once.
@@ -55,9 +43,6 @@ func (s *Store) ReadVerificationRecord() (VerificationRecord, error) {
 	cache := &s.verification
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.isRequiredByMerge.Swap(false) {
-		cache.require()
-	}
 	if cache.record == nil {
 		value, err := s.GetSetting(verificationSetting)
 		if err != nil {
@@ -77,7 +62,11 @@ func (s *Store) RequireVerification() error {
 	cache := &s.verification
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.require()
+	next := VerificationRecord{IsRequired: true, requirementCount: 1}
+	if cache.record != nil {
+		next.requirementCount += cache.record.requirementCount
+	}
+	cache.record = &next
 	return s.PutSettings(Setting{verificationSetting, codec.AppendUints(nil, 0)})
 }
 
@@ -86,7 +75,7 @@ func (s *Store) RecordVerification(previous VerificationRecord, now time.Time) e
 	cache := &s.verification
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.record == nil || cache.record.requirementCount != previous.requirementCount || cache.isRequiredByMerge.Load() {
+	if cache.record == nil || cache.record.requirementCount != previous.requirementCount {
 		return nil
 	}
 	cache.record = &VerificationRecord{Time: now.Round(0), requirementCount: previous.requirementCount}

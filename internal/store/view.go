@@ -27,8 +27,8 @@ type View struct {
 	Replication Replication
 	History
 	Fills frontier.Fills
-	// HasDotless is that of the frontier.
-	HasDotless bool
+	// DotlessEnd is that of the frontier.
+	DotlessEnd uint64
 	Purges     Purges
 	// MergedBytes is the uncompressed size of the blocks merged since Open. LocalBytes is the part that was written here.
 	MergedBytes, LocalBytes uint64

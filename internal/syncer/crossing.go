@@ -62,7 +62,9 @@ func (s *Session) isStateNeeded(now time.Time) bool {
 	isOverdue := func(gracePeriod time.Duration) func(block.Ref) bool {
 		return func(ref block.Ref) bool { return s.isUndelivered(now, ref, s.getReportTime(ref).Add(gracePeriod)) }
 	}
-	return slices.ContainsFunc(g.pruned, isOverdue(s.getHoleGracePeriod())) ||
+	// No peer can deliver a parent of format 1 to a hole.
+	isUndeliverable := func(ref block.Ref) bool { return s.replica.needsStateFor(ref) && s.replica.isAbsent(ref) }
+	return slices.ContainsFunc(g.pruned, isUndeliverable) || slices.ContainsFunc(g.pruned, isOverdue(s.getHoleGracePeriod())) ||
 		!defect.IsEnabled(defect.NoGapCrossing) && slices.ContainsFunc(g.reported, isOverdue(unreadableGracePeriod))
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -35,7 +36,7 @@ func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 		level := r.store.GetSpace().GetLevel()
 		isOverdue := view.GetPrunedEnd() > f.prunedEnd && now.Sub(cmp.Or(f.startedAt, r.startedAt)).Abs() >= maxForgetInterval && level < store.SpaceExhausted
 		hasPruned := view.GetPrunedEnd() > f.prunedEnd+(max(1, f.stepCount)-1)*store.ForgetStepKeys/keysPerPrunedBlock && level < store.SpaceLow
-		if !hasPruned && !isOverdue && view.Purges.CollectedEnd == f.collectedEnd {
+		if !isOverdue && (!hasPruned && view.Purges.CollectedEnd == f.collectedEnd || r.isRepairRecent(now)) {
 			return false
 		}
 		next = forgetter{startedAt: now, prunedEnd: view.GetPrunedEnd(), collectedEnd: view.Purges.CollectedEnd}
@@ -52,4 +53,11 @@ func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 	next.stepCount++
 	*f = next
 	return f.lastKey != nil
+}
+
+// isRepairRecent reports whether a neighbour may still need an old name that a repair has brought. It would otherwise send that version back.
+func (r *Replica) isRepairRecent(now time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return now.Sub(r.verifier.repairedAt).Abs() < backoff.ConvergenceTime
 }

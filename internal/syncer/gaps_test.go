@@ -195,9 +195,7 @@ func TestUnreadableFormat1BlockIsCrossedOnce(t *testing.T) {
 	end := network.connect(tablet, reporter).peer
 	network.maintainFor(2 * time.Second)
 	link := network.connect(tablet, pruned)
-	network.maintainUntil(time.Minute, "the tablet has the state", func() bool {
-		return tablet.hasKey("later/1") && !tablet.store.View().MayLackDotlessVersions()
-	})
+	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("later/1") })
 	link.close(nil) // That peer would identify the block.
 	// The tablet may have asked either relay for its first verification.
 	openCount := end.countSent(&wire.SnapshotOpen{})

@@ -4,15 +4,18 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A CID has no dot, so a replica cannot look it up in its holes. A peer that stores the block supplies the dot.
+// A block of format 1 has none, and the peer names descendants instead.
 
 // identifyBlocks tells the peer the dots of those of refs that it has named by ID alone.
 func (s *Session) identifyBlocks(refs []block.Ref) {
 	log := s.replica.store
-	var identified []block.Ref
+	var identified, witness []block.Ref
+	var dotlessPositions []uint64
 	for _, ref := range refs {
 		if !ref.Dot.IsLegacy() {
 			continue
@@ -22,24 +25,34 @@ func (s *Session) identifyBlocks(refs []block.Ref) {
 			position, found, _ = log.FindStoredPosition(ref.ID)
 		}
 		if !found {
-			continue
+			if !s.replica.isMerged(ref) {
+				continue
+			}
+			position = log.View().End - 1
+		} else if link, err := log.ReadLink(position); err == nil {
+			ref = link.Ref()
 		}
-		if link, err := log.ReadLink(position); err == nil {
-			identified = append(identified, link.Ref())
+		if identified = append(identified, ref); ref.Dot.IsLegacy() {
+			dotlessPositions = append(dotlessPositions, position)
+		}
+	}
+	if len(dotlessPositions) > 0 {
+		if witness = log.FindDotlessWitness(dotlessPositions); len(witness) > wire.MaxMissingCount {
+			witness = nil
 		}
 	}
 	for batch := range slices.Chunk(identified, wire.MaxGapCount) {
-		s.queueUnlocked(&wire.Pruned{Refs: batch})
+		s.queueUnlocked(&wire.Pruned{Refs: batch, Witness: witness})
 	}
 }
 
-// handlePruned runs without Replica.mutex. A verified state has the writes of each block without a dot that a relay stores.
+// handlePruned runs without Replica.mutex.
 func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
-	coversZeroDot := s.peer.IsRelay && r.store.View().CoversZeroDot() && !r.store.View().MayLackDotlessVersions()
+	hasWitness := len(m.Witness) > 0 && r.store.View().CoversZeroDot() && r.areMerged(m.Witness)
 	var ids []block.ID
 	for _, ref := range m.Refs {
-		if ref.Dot.IsLegacy() && coversZeroDot || r.isInHole(ref) {
+		if ref.Dot.IsLegacy() && hasWitness || r.isInHole(ref) {
 			ids = append(ids, ref.ID)
 		}
 	}
@@ -47,4 +60,27 @@ func (s *Session) handlePruned(m *wire.Pruned) error {
 		return nil
 	}
 	return r.store.MarkPruned(ids)
+}
+
+// dropsDotless reports whether this node has a hole or is about to prune, and so takes the writes of format 1 only as state. It needs Replica.mutex.
+func (r *Replica) dropsDotless() bool {
+	view := r.store.View()
+	return view.CoversZeroDot() || view.HasDotless() && r.pruning.prefix.End > 0
+}
+
+// needsStateFor reports whether only a state merge can supply the block ref as a parent. It needs Replica.mutex.
+func (r *Replica) needsStateFor(ref block.Ref) bool { return ref.Dot.IsLegacy() && r.dropsDotless() }
+
+// updateDotlessFetch restarts a fetch whose Fetch.DropsDotless is outdated. It needs Replica.mutex.
+func (s *Session) updateDotlessFetch() {
+	if s.hasOutdatedDotlessFetch() {
+		s.fetch.RestartCatchUp()
+		s.fetch.MarkOutdated()
+	}
+}
+
+// hasOutdatedDotlessFetch delays the first prune, whose hole would drop the blocks in flight. It needs Replica.mutex.
+func (s *Session) hasOutdatedDotlessFetch() bool {
+	r := s.replica
+	return s.fetch.Phase() != schedule.PhaseIdle && r.store.View().HasDotless() && r.dropsDotless() != s.gaps.dropsDotless
 }

@@ -21,6 +21,7 @@ type missingRotation struct {
 // listMissing sets request.Missing.
 func (s *Session) listMissing(request *wire.Fetch, all []store.MissingBlock) {
 	r, rotation := s.replica, &s.gaps.rotation
+	all = slices.DeleteFunc(all, func(missing store.MissingBlock) bool { return r.needsStateFor(missing.Ref()) })
 	// The blocks that this peer can read go first, in case the list is cut short.
 	maxCount := min(wire.MaxMissingCount, s.sender.Size.GetRefLimit())
 	for _, ref := range s.gaps.readable {

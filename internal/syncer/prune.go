@@ -111,7 +111,7 @@ func (r *Replica) proposeForSpace(minBytes int64) (store.Prefix, error) {
 // askAboutPruning asks a relay whether it has the proposed prefix. A tablet upstream forwards the question.
 func (r *Replica) askAboutPruning(now time.Time) {
 	p, asked := &r.pruning, r.upstream
-	if p.prefix.End == 0 || p.isApproved || now.Sub(p.askedAt) < p.askDelay {
+	if p.prefix.End == 0 || p.isApproved || now.Sub(p.askedAt) < p.askDelay || slices.ContainsFunc(r.sessions, (*Session).hasOutdatedDotlessFetch) {
 		return
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay }); index >= 0 && (asked == nil || !asked.peer.IsRelay) {

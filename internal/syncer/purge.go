@@ -142,10 +142,6 @@ func (r *Replica) collectMarkers(end uint64) error {
 	if purges := r.store.View().Purges; purges.CollectedEnd >= min(end, purges.MergedEnd) {
 		return nil
 	}
-	// A marker is the only trace of a delete of format 1 that a hole has covered.
-	if !r.config.IsRelay && r.store.View().MayLackDotlessVersions() {
-		return nil
-	}
 	prefix, err := r.store.ReadPrefix(end)
 	if err != nil {
 		return err

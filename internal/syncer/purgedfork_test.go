@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +19,7 @@ func (n *testNode) purgeKey(key string) {
 
 // mergePurgedBranches reports whether the receiver has the writes of both branches of a fork after it has merged the sender's state.
 // Each has pruned one branch. distributePurge passes on the log of purger, which is concurrent with both.
-func mergePurgedBranches(t *testing.T, hasLongBranch bool, tombstoneTime int64, distributePurge func(purger, receiver, sender *testNode)) bool {
+func mergePurgedBranches(t *testing.T, hasLongBranch bool, distributePurge func(purger, receiver, sender *testNode)) bool {
 	network := newTestNetwork(t)
 	purger, receiver, sender := network.addNode("purger", true), network.addNode("receiver", false), network.addNode("sender", false)
 	long, short := sender, receiver
@@ -31,7 +30,7 @@ func mergePurgedBranches(t *testing.T, hasLongBranch bool, tombstoneTime int64, 
 	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "short")
 	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 3, "short")
 	sender.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "later")
-	write := store.Write{Author: purger.name, Now: time.UnixMilli(tombstoneTime), Operations: []store.Operation{{Key: []byte("purged"), Deleted: true}}}
+	write := store.Write{Author: purger.name, Now: time.UnixMilli(100), Operations: []store.Operation{{Key: []byte("purged"), Deleted: true}}}
 	purge := write
 	purge.Operations, purge.PurgeSigner = []store.Operation{{Key: []byte("purged"), Deleted: true, Purged: true}}, purgeprooftest.Signer{IsRelay: true}
 	requireNoError(t, purger.store.Write(&write))
@@ -50,7 +49,7 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	t.Parallel()
 	for name, takePurge := range map[string]func(receiver, purger *testNode){"block": (*testNode).copyLog, "state": (*testNode).takeStateOf} {
 		for _, hasLongBranch := range []bool{false, true} {
-			if !mergePurgedBranches(t, hasLongBranch, 100, func(purger, receiver, sender *testNode) {
+			if !mergePurgedBranches(t, hasLongBranch, func(purger, receiver, sender *testNode) {
 				takePurge(receiver, purger)
 				takePurge(sender, purger)
 			}) {
@@ -60,32 +59,19 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	}
 }
 
-// listLossesUnderUnsharedPurge returns the merges of two branches that lose a write. The branches have the times 2 and 3, and the prune collects the marker.
-func listLossesUnderUnsharedPurge(t *testing.T, tombstoneTime int64) (losses []string) {
+// The prune collects the marker. Both branches precede the tombstone, and a live version shows the fork.
+func TestUnsharedPurgeHidesNoFork(t *testing.T) {
+	t.Parallel()
 	for name, distributePurge := range map[string]func(purger, receiver, sender *testNode){
 		"receiver": func(purger, receiver, _ *testNode) { receiver.copyLog(purger) },
 		"sender":   func(purger, _, sender *testNode) { sender.copyLog(purger) },
 	} {
 		for _, hasLongBranch := range []bool{false, true} {
-			if !mergePurgedBranches(t, hasLongBranch, tombstoneTime, distributePurge) {
-				losses = append(losses, fmt.Sprintf("purge on the %s, hasLongBranch = %t", name, hasLongBranch))
+			if !mergePurgedBranches(t, hasLongBranch, distributePurge) {
+				t.Errorf("with a purge on the %s and hasLongBranch = %t, the receiver lacks a write", name, hasLongBranch)
 			}
 		}
 	}
-	return losses
-}
-
-func TestUnsharedPurgeHidesNoLaterFork(t *testing.T) {
-	t.Parallel()
-	if losses := listLossesUnderUnsharedPurge(t, 1); len(losses) > 0 {
-		t.Errorf("the receiver lacks a write after these merges: %q", losses)
-	}
-}
-
-// Each branch has a live version that both nodes count, and that precedes the purged tombstone.
-func TestKnownFaultUnsharedPurgeHidesAnEarlierFork(t *testing.T) {
-	t.Parallel()
-	expectFailure(t, len(listLossesUnderUnsharedPurge(t, 100)) == 0, "the receiver lacks a write that nothing has superseded")
 }
 
 // collectPurge purges a tombstone with the time 100, prunes the log, and waits until the marker is collected.
@@ -148,10 +134,46 @@ func TestPurgeFromASnapshotHidesNoLaterFork(t *testing.T) {
 	}
 }
 
-// The write precedes the purged tombstone, so the purge could explain its absence.
-func TestKnownFaultCollectedPurgeHidesAnEarlierFork(t *testing.T) {
+// The write precedes the purged tombstone, both nodes have pruned, and no live version shows the fork. A fleet in which the sender had
+// merged, deleted and purged that write would leave the same bytes, so docs/guarantees.md states this limit.
+func TestCollectedPurgeOfAPrunedSenderRemovesAnEarlierMiscountedWrite(t *testing.T) {
 	t.Parallel()
-	expectFailure(t, mergeCollectedPurge(t, 50, false), "a write that nothing has superseded is not live")
+	if mergeCollectedPurge(t, 50, false) {
+		t.Error("the write is live, expected the purge to remove it as it removes a purged one")
+	}
+}
+
+// The relay knows its blocks by hash. Both branches share the first block, whose write the relay has purged.
+func TestCollectedPurgeOfARelayWithAllHistoryRemovesNoMiscountedWrite(t *testing.T) {
+	t.Parallel()
+	for _, isRelayReceiver := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 9, "purged")
+		tablet.copyLog(relay)
+		for sequence := uint64(2); sequence <= 5; sequence++ {
+			relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long")
+		}
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 50, "short/2")
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 3}, 51, "short/3")
+		tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 52, "later")
+		tablet.pruneLog()
+		relay.purgeKey("purged")
+		requireNoError(t, relay.store.CollectMarkers(store.Prefix{End: relay.store.View().End, Heads: relay.store.View().Heads}))
+		receiver, sender := tablet, relay
+		if isRelayReceiver {
+			receiver, sender = relay, tablet
+		} else {
+			relay.SetLostBlocks([]block.Hash{relay.readLink(relay.store.View().End - 2).Hash})
+		}
+		sender.disableDownloads()
+		network.connect(receiver, sender)
+		network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return isInstalled(receiver.Status(0)) })
+		if !receiver.hasKey("short/2") || !receiver.hasKey("short/3") || receiver.hasKey("purged") {
+			t.Errorf("%s has short/2: %t, short/3: %t, purged: %t, expected only the first two",
+				receiver.name, receiver.hasKey("short/2"), receiver.hasKey("short/3"), receiver.hasKey("purged"))
+		}
+	}
 }
 
 // The receiver has the purged tombstone itself, which is the latest version that the purge explains.

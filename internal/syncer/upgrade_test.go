@@ -233,21 +233,104 @@ func TestFormat1HeadInAHoleIsJoined(t *testing.T) {
 }
 
 // The other relay has confirmed the late relay's write under the first release, so no carrier repeats it.
-func TestFormat1WriteOfALateRelayReachesAVerifiedTabletUnderWrites(t *testing.T) {
+func TestPrunedTabletShowsNoWriteWithoutItsFormat1Ancestors(t *testing.T) {
+	t.Parallel()
+	for _, isAway := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, late := network.addNode("relay", true), network.addNode("late", true)
+		relay.writeLegacy("shared", 10)
+		late.copyLog(relay)
+		// A relay that prunes keeps 16 names of a key.
+		overwriteCount := uint64(40)
+		if isAway {
+			overwriteCount = 16
+		}
+		for index := range overwriteCount {
+			late.writeLegacy("shared", 11+index)
+		}
+		late.writeLegacy("late", 60)
+		relay.joinLegacyHeads()
+		late.write("above", 1)
+		tablet := network.addNodeFromState("tablet", relay)
+		if isAway {
+			relay.copyLog(late)
+			relay.pruneLog()
+		}
+		network.connect(tablet, relay)
+		network.connect(late, relay)
+		network.maintainUntil(time.Minute, "the tablet has the later write", func() bool {
+			relay.write("busy", 1)
+			return tablet.hasKey("above/0")
+		})
+		tablet.requireVersionsOf(late, "shared", "late")
+	}
+}
+
+// The tablet knows the parent of the late tablet's write only as a part of a snapshot.
+func TestOldFormat1ParentNeedsNoStateMerge(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
-	relay, late := network.addNode("relay", true), network.addNode("late", true)
-	relay.writeLegacy("shared", 10)
+	relay, late := network.addNode("relay", true), network.addNode("late", false)
+	relay.writeLegacy("first", 10)
 	late.copyLog(relay)
-	late.writeLegacy("late", 11)
-	relay.joinLegacyHeads()
-	late.joinLegacyHeads()
+	relay.writeLegacy("second", 11)
+	relay.write("upgraded", 600)
 	tablet := network.addNodeFromState("tablet", relay)
+	late.write("above", 1)
+	relay.copyLog(late)
 	network.connect(tablet, relay)
-	network.maintainFor(time.Minute)
-	network.connect(late, relay)
-	network.maintainUntil(time.Minute, "the tablet has the late relay's write", func() bool {
-		relay.write("busy", 1)
-		return tablet.hasKey("late")
-	})
+	network.maintainUntil(time.Minute, "the tablet has the late write", func() bool { return tablet.hasKey("above/0") })
+	if count := tablet.store.View().SnapshotCount; count != 1 {
+		t.Errorf("the tablet has installed %d snapshots, expected only its first", count)
+	}
+}
+
+func TestStagedFormat1BlocksWaitForTheirAncestorInAPrunedStore(t *testing.T) {
+	t.Parallel()
+	for _, hasPeerBranch := range []bool{false, true} {
+		network := newTestNetwork(t)
+		author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
+		author.writeLegacy("shared", 10)
+		tablet.copyLog(author)
+		author.writeLegacy("gap", 11)
+		relay.copyLog(author)
+		end := author.store.View().End
+		author.writeLegacy("branch", 12)
+		tablet.copyBlocks(author, store.Range{First: end, End: end + 1})
+		if hasPeerBranch {
+			relay.copyLog(author)
+		}
+		relay.joinLegacyHeads()
+		tablet.joinLegacyHeads()
+		tablet.pruneLog()
+		if network.maintainFor(10 * time.Second); tablet.hasKey("branch") {
+			t.Fatal("the tablet shows a write without its ancestor")
+		}
+		network.connect(tablet, relay)
+		network.maintainUntil(time.Minute, "both nodes have the branch, and nothing is staged", func() bool {
+			if tablet.hasKey("branch") && !tablet.hasKey("gap") {
+				t.Fatal("the tablet shows a write without its ancestor")
+			}
+			return tablet.hasKey("branch") && relay.hasKey("branch") && tablet.store.View().StagedCount == 0
+		})
+		tablet.requireVersionsOf(author, "gap", "branch")
+	}
+}
+
+// The snapshot counts one block, so its hole could end at the position that stands for every unknown block.
+func TestOnlyHeadOfAFirstSnapshotOutlastsAChildOfItsAncestor(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	source, author := network.addNode("source", false), network.addNode("author", false)
+	source.writeLegacy("parent", 10)
+	author.copyLog(source)
+	author.write("branch", 1)
+	source.writeLegacy("child", 11)
+	source.joinLegacyHeads()
+	tablet := network.addNodeFromState("tablet", source)
+	requireNoError(t, tablet.store.MarkPruned([]block.ID{author.readLink(author.store.View().End - 2).Hash.ID()}))
+	tablet.copyLog(author)
+	if heads := tablet.store.View().Heads; len(heads) != 2 {
+		t.Errorf("the tablet has %d heads, expected those of the snapshot and of the branch", len(heads))
+	}
 }

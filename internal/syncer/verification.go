@@ -51,10 +51,10 @@ type verifier struct {
 	attempt    verificationAttempt
 	retry      backoff.Backoff
 	restsUntil time.Time
+	// repairedAt is when a download last repaired the state.
+	repairedAt time.Time
 	// irregularCount is the View.IrregularCount that the subscribers have been told of.
 	irregularCount uint64
-	// hasVerifiedRelay says that a verification with a relay has ended in this run.
-	hasVerifiedRelay bool
 }
 
 type peerVerification struct {
@@ -63,8 +63,9 @@ type peerVerification struct {
 	compared stateComparison
 	// requestCount counts the peer's requests, of which servedCount precede the last verification.
 	requestCount, servedCount uint64
-	// neededEnd is the argument of hasVerified.
-	neededEnd uint64
+	// neededEnd is the argument of hasVerified. neededRetry spaces the verifications with a peer that has not merged the log up to it.
+	neededEnd   uint64
+	neededRetry backoff.Backoff
 	// isRequestDue says that the peer is yet to be sent a wire.VerifyRequest.
 	isRequestDue bool
 }
@@ -129,7 +130,7 @@ func (s *Session) mayLackVersions(view *store.View) bool {
 		peer = *known
 	}
 	isLeftToPeer := s.replica.config.IsRelay && !s.peer.IsRelay && s.offer.latest.End <= view.BlockCount
-	return s.awaitsDotlessVerification() || peer.requestCount > peer.servedCount || s.hasOtherState(view) && !isLeftToPeer && s.compareStates(view) != peer.compared
+	return peer.requestCount > peer.servedCount || s.hasOtherState(view) && !isLeftToPeer && s.compareStates(view) != peer.compared
 }
 
 // isVerificationDue reports whether the store's record asks for a verification with any peer.
@@ -144,11 +145,11 @@ func (r *Replica) isVerificationDue(now time.Time) bool {
 	return !now.Truncate(verificationInterval).Equal(v.record.Time.Truncate(verificationInterval))
 }
 
-func (s *Session) needsVerification(view *store.View, isDue bool) bool {
+func (s *Session) needsVerification(now time.Time, view *store.View, isDue bool) bool {
 	r := s.replica
 	peer := r.verifier.peers[s.peer.Name]
 	isPreferred := s == r.upstream || r.upstream == nil && r.verifier.record.IsRequired && s.isTreeEdge()
-	return isDue && isPreferred || peer != nil && peer.last.End < peer.neededEnd || s.mayLackVersions(view)
+	return isDue && isPreferred || peer != nil && peer.last.End < peer.neededEnd && peer.neededRetry.IsDue(now) || s.mayLackVersions(view)
 }
 
 // canVerify reports whether the two nodes are close enough for a comparison.
@@ -179,7 +180,7 @@ func (r *Replica) updateVerification(now time.Time) {
 		if c := s.compareStates(view); c[0] == c[1] && c[0].digest != 0 {
 			r.recordVerification(now, s.peer.Name, view.End, verificationAttempt{now, v.record, c, v.getPeer(s.peer.Name).requestCount})
 			isDue = false
-		} else if (chosen == nil || s == r.upstream) && s.needsVerification(view, isDue) && s.canVerify(now, view) {
+		} else if (chosen == nil || s == r.upstream) && s.needsVerification(now, view, isDue) && s.canVerify(now, view) {
 			chosen = s
 		}
 	}
@@ -204,8 +205,10 @@ func (r *Replica) recordVerification(now time.Time, name string, end uint64, att
 	v := &r.verifier
 	peer := v.getPeer(name)
 	peer.last, peer.compared, peer.servedCount = Verification{now, max(end, peer.last.End)}, attempt.compared, attempt.requestCount
-	if s := r.sessionsByName[name]; s != nil && s.peer.IsRelay && s.offer.latest.State == StateReady && r.store.View().CoversZeroDot() {
-		v.hasVerifiedRelay = true
+	if peer.last.End < peer.neededEnd {
+		peer.neededRetry.RecordFailure(now, verificationRetryPolicy)
+	} else {
+		peer.neededRetry.Reset()
 	}
 	if r.isVerificationDue(now) {
 		v.unsaved = &attempt.record
@@ -233,6 +236,7 @@ func (r *Replica) finishVerification(now time.Time, senderName string, baseEnd u
 	if !result.HasRepaired {
 		return
 	}
+	v.repairedAt = now
 	r.logger.Warn("the state differed from a peer's although its blocks were counted, as after a clone of a running node; it is repaired", "peer", senderName)
 	for _, s := range r.sessions {
 		if s.isTreeEdge() && s.peer.Name != senderName {
@@ -245,14 +249,11 @@ func (r *Replica) finishVerification(now time.Time, senderName string, baseEnd u
 func (r *Replica) maintainVerificationRecord(now time.Time) {
 	v := &r.verifier
 	r.mutex.Lock()
-	unsaved, hasVerifiedRelay := v.unsaved, v.hasVerifiedRelay
+	unsaved := v.unsaved
 	r.mutex.Unlock()
 	var saveError error
 	if unsaved != nil {
 		saveError = r.store.RecordVerification(*unsaved, now) // The record in memory changes in any case.
-	}
-	if hasVerifiedRelay && r.store.View().MayLackDotlessVersions() {
-		saveError = cmp.Or(saveError, r.store.RecordDotlessVerification())
 	}
 	record, err := r.store.ReadVerificationRecord()
 	if err := cmp.Or(err, saveError); err != nil {

@@ -184,7 +184,7 @@ func (f *servedFetch) findFirstUnsent() uint64 {
 func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	f := &d.fetch
 	all := store.Range{First: f.cursor, End: conditions.LiveEnd}
-	lacking := d.subtractEcho([]store.Range{all}, all.End)
+	lacking := d.subtractEcho(d.subtractDropped(all), all.End)
 	if needsClaim && len(lacking) > 0 {
 		f.packer.pending, f.cursor, f.hasClaimedPush = lacking, all.End, true
 		d.claimPending(conditions)
@@ -204,6 +204,14 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	}
 	f.packer.pending, f.cursor = lacking, all.End
 	return nil
+}
+
+// subtractDropped returns positions without the blocks that the peer would drop.
+func (d *Sender) subtractDropped(positions store.Range) []store.Range {
+	if !d.fetch.request.DropsDotless {
+		return []store.Range{positions}
+	}
+	return subtractRanges([]store.Range{positions}, d.server.config.Store.ListDotless(positions))
 }
 
 func (d *Sender) startPlan(now time.Time) (err error) {
@@ -251,7 +259,7 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		f.cursor = f.plan.Cursor()
 		// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
 		all := store.Range{First: step.Send[0].First, End: step.Send[len(step.Send)-1].End}
-		foreign := d.subtractEcho([]store.Range{all}, f.cursor)
+		foreign := d.subtractEcho(d.subtractDropped(all), f.cursor)
 		f.packer.pending = subtractRanges(foreign, subtractRanges([]store.Range{all}, step.Send))
 		mayEcho := conditions.MayEcho && all.Len() >= backlogAlignment && slices.Equal(f.packer.pending, foreign)
 		if !f.request.IsExclusive && !f.hasCaughtUp {

@@ -36,6 +36,8 @@ type Fetch struct {
 	Partials []Partial
 	// AcceptsSnapshot allows EndSnapshot.
 	AcceptsSnapshot bool
+	// DropsDotless says that the requester has a hole, and would drop the blocks of format 1.
+	DropsDotless bool
 }
 
 func (m *Fetch) listFields() []field {
@@ -48,6 +50,7 @@ func (m *Fetch) listFields() []field {
 		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
 		{11, "head-digests", makeIDs(&m.HeadDigests, MaxHaveCount)},
+		{15, "drops-dotless", makeBool(&m.DropsDotless)},
 	}
 }
 
@@ -160,10 +163,12 @@ func (m *End) listFields() []field { return []field{{1, "reason", makeUint(&m.Re
 type Pruned struct {
 	// Refs are blocks that the receiver has asked about by ID alone.
 	Refs []block.Ref
+	// Witness has heads whose history includes each of Refs that has the zero dot.
+	Witness []block.Ref
 }
 
 func (m *Pruned) listFields() []field {
-	return []field{{2, "refs", makeRefs(&m.Refs, MaxGapCount)}}
+	return []field{{2, "refs", makeRefs(&m.Refs, MaxGapCount)}, {3, "witness", makeRefs(&m.Witness, MaxMissingCount)}}
 }
 
 // Repair is a fetch by ID, of blocks that the sender has merged and cannot read. IDs are in topological

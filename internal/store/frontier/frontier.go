@@ -34,8 +34,8 @@ type Frontier struct {
 	Earlier EarlierWrites
 	History
 	Fills Fills
-	// HasDotless says that the dataset has blocks with the zero dot, and that no verification with a relay has followed the first hole.
-	HasDotless bool
+	// DotlessEnd is a log position above every stored block with the zero dot. It is 0 only if the dataset has none.
+	DotlessEnd uint64
 	Purges     Purges
 	Staging    *staging.Area
 	// CorrectionCount counts the changes of the state that have left End as it was.
@@ -52,8 +52,9 @@ func New() *Frontier { return &Frontier{Staging: staging.NewArea()} }
 // Apply advances f by one record, and returns the mutations that the index needs besides those of the record.
 func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) {
 	if record.Merged != nil {
-		if !f.HasDotless && !f.CoversZeroDot() && slices.ContainsFunc(record.Merged.Dots, block.Dot.IsLegacy) {
-			f.HasDotless, derived = true, append(derived, MakeDotlessMutation(true))
+		if slices.ContainsFunc(record.Merged.Dots[record.Merged.ExternalCount:], block.Dot.IsLegacy) {
+			f.DotlessEnd = record.Merged.Range().End
+			derived = append(derived, MakeDotlessMutation(f.DotlessEnd))
 		}
 		f.applyMerge(record.Merged)
 		if record.IsLocal && record.PrecedesJournal {
@@ -80,9 +81,9 @@ func MakeCountOffsetMutation(offset int64) mergelog.Mutation {
 	return mergelog.Mutation{Key: keyspace.CountOffset, Value: binary.AppendVarint(nil, offset)}
 }
 
-// MakeDotlessMutation returns the mutation that stores Frontier.HasDotless.
-func MakeDotlessMutation(hasDotless bool) mergelog.Mutation {
-	return mergelog.Mutation{Key: keyspace.Dotless, Value: codec.AppendBool(nil, hasDotless)}
+// MakeDotlessMutation returns the mutation that stores Frontier.DotlessEnd.
+func MakeDotlessMutation(end uint64) mergelog.Mutation {
+	return mergelog.Mutation{Key: keyspace.Dotless, Value: codec.AppendUints(nil, end)}
 }
 
 // MakePrefixHeadsKey returns the index key of the heads of the log prefix that ends near position.
@@ -138,7 +139,7 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 	case keyspace.CountOffset:
 		f.CountOffset = reader.Int()
 	case keyspace.Dotless:
-		f.HasDotless = reader.Bool()
+		f.DotlessEnd = reader.Uint()
 	case keyspace.Purges:
 		f.Purges = readPurges(reader)
 	case keyspace.Corrections:

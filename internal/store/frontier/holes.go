@@ -67,7 +67,7 @@ func (h *History) IsInHole(position uint64) bool {
 	return hole.Contains(position)
 }
 
-// CoversZeroDot reports whether every block with the zero dot counts as merged. No context can tell whether a hole has such a block,
+// CoversZeroDot reports whether the replica drops the blocks with the zero dot. No context can tell whether a hole has such a block,
 // so a replica with a hole gets their versions only as state, or from carriers.
 func (h *History) CoversZeroDot() bool { return h.Horizon.End > 0 }
 

@@ -16,7 +16,7 @@ const (
 	CountOffset     = "ad" // the sum of the context less the length of the log
 	Migration       = "ag" // the progress of the migration from an earlier format
 	History         = "ah" // the holes of the log
-	Dotless         = "ai" // whether the state may lack versions of blocks with the zero dot
+	Dotless         = "ai" // the log position after the blocks with the zero dot
 	Fill            = "al" // + end of a hole: its fill
 	Outbox          = "ao" // changed rows of the outbox of store format 3
 	Purges          = "ap" // the witnesses of the merged and of the collected purges
@@ -47,6 +47,7 @@ const (
 	CarryOutcomes  = "oa"                  // + position of a carrier: what its merge did with each version
 	CarriedVersion = "ob"                  // + version + hash of the key: the position of the carrier that added it
 	CarriedOrigins = "oc"                  // the dots of originals that may merge after their carriers
+	CarriedBlock   = "od"                  // + hash prefix of an original: a carrier of it is merged
 	Location       = 'p'                   // + last position of a pack: location
 	State          = index.VersionedPrefix // + key + version: Entry
 	Names          = 't'                   // + key + name of a superseded version, or floor

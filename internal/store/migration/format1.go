@@ -69,7 +69,7 @@ func (m *Migration) findMovedVersions(corrected map[string]state.Entry, source *
 }
 
 // carryUnconfirmedWrites writes a carrier for each stored local block of format 1 that no relay has confirmed.
-// A peer with a hole drops such a block, since it cannot tell whether the hole has it.
+// The journal can neither keep nor confirm a block without a dot.
 func (m *Migration) carryUnconfirmedWrites(ctx context.Context) error {
 	f := m.Store.GetFrontier()
 	earlier := &f.Earlier
@@ -89,7 +89,10 @@ func (m *Migration) carryUnconfirmedWrites(ctx context.Context) error {
 		if len(carriers) == 0 || err != nil {
 			return err
 		}
-		if err := m.Store.CommitCarriers(carriers, true); err != nil {
+		for _, carrier := range carriers {
+			carrier.Origin.IsAncestor = true
+		}
+		if err := m.Store.CarryOwnWrites(carriers); err != nil {
 			return err
 		}
 		return m.saveProgress(visited.End)

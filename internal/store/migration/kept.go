@@ -46,11 +46,22 @@ func (m *Migration) carryPack(p *pack.Pack) error {
 	if m.Store.GetFrontier().End == 0 {
 		return m.Store.Stage(p)
 	}
-	carriers, err := p.ListCarriers(nil)
+	// Another device's block of format 1 may lack an ancestor, and waits for it like a staged one.
+	isCarried := func(index int) bool {
+		return !p.Blocks[index].Dot.IsLegacy() || string(p.Blocks[index].Author) == m.Author
+	}
+	carriers, err := p.ListCarriers(isCarried)
+	var waiting *pack.Pack
+	if err == nil {
+		waiting, err = p.Select(func(index int) bool { return !isCarried(index) })
+	}
+	if waiting != nil && err == nil {
+		err = m.Store.Stage(waiting)
+	}
 	if err != nil {
 		return err
 	}
-	return m.Store.CommitCarriers(carriers, false)
+	return m.Store.CommitCarriers(carriers)
 }
 
 // removeObsoleteRecords removes the index keys and the files that only the earlier formats read.

@@ -29,9 +29,11 @@ type Store interface {
 	Commit(mutations ...mergelog.Mutation) error
 	// WriteIndex calls write while the index has every commit so far and no checkpoint runs, and then durably commits its run.
 	WriteIndex(write func(*index.Run) error) error
-	// CommitCarriers commits carriers as local blocks. Unless isForced, it omits those that would change no version.
-	CommitCarriers(carriers []*block.Block, isForced bool) error
-	// Stage stages the blocks of p in a store without a merged block.
+	// CommitCarriers commits those of carriers as local blocks that change a version.
+	CommitCarriers(carriers []*block.Block) error
+	// CarryOwnWrites commits all of carriers, which are those of the next local writes of format 1.
+	CarryOwnWrites(carriers []*block.Block) error
+	// Stage ingests p, and also stages its blocks of format 1 that a hole may have.
 	Stage(p *pack.Pack) error
 	// SaveJournal makes the result of ListOwnWrites durable in the journal.
 	SaveJournal() error
@@ -119,8 +121,8 @@ func (m *Migration) visitPacks(ctx context.Context, positions mergelog.Range, le
 	return ctx.Err()
 }
 
-// finishHistory makes every head a block with a dot. A store with a hole may lack writes of format 1 that it can no longer merge
-// as blocks, and its earlier state merges may have guessed, so its first sync is a verification.
+// finishHistory makes every head a block with a dot. The earlier state merges of a store with a hole may have guessed,
+// so its first sync is a verification.
 func (m *Migration) finishHistory(context.Context) error {
 	f := m.Store.GetFrontier()
 	if f.CoversZeroDot() {
@@ -129,8 +131,10 @@ func (m *Migration) finishHistory(context.Context) error {
 		}
 	}
 	// The context counts every block of the log that has a dot of its own.
-	if err := m.Store.Commit(frontier.MakeDotlessMutation(f.CountOffset < 0)); err != nil {
-		return err
+	if f.CountOffset < 0 {
+		if err := m.Store.Commit(frontier.MakeDotlessMutation(f.End)); err != nil {
+			return err
+		}
 	}
 	if err := m.Store.RestageForHole(); err != nil {
 		return err

@@ -1,8 +1,6 @@
 package staging
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -87,14 +85,13 @@ func (c *Change) Stage(p *pack.Pack, isAbsent func(tableIndex int) bool, now tim
 	return true
 }
 
-// ResolvePruned returns the mutations that make the blocks of isPruned count as merged parents.
-func (a *Area) ResolvePruned(isPruned map[block.ID]bool) (mutations []mergelog.Mutation) {
-	counters := a.counters
-	for _, hash := range slices.SortedFunc(maps.Keys(a.missing), block.CompareHashes) {
+// ResolvePruned returns the mutations that make the blocks of isPruned count as merged parents. If one is missing,
+// all packs are ingested again, since only that resolves the blocks of format 1 in a store with a hole.
+func (a *Area) ResolvePruned(isPruned map[block.ID]bool) []mergelog.Mutation {
+	for hash := range a.missing {
 		if isPruned[hash.ID()] {
-			counters.cursor = min(counters.cursor, a.missing[hash].firstWaiter)
-			mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.Missing, hash[:])})
+			return a.ListRestagingMutations()
 		}
 	}
-	return append(mutations, counters.MakeMutation())
+	return nil
 }

@@ -17,6 +17,8 @@ type Reader struct {
 	GetValue func(key string) ([]byte, error)
 	// FindParent returns the log position of a merged block.
 	FindParent func(ref block.Ref) (position uint64, found bool, err error)
+	// HasHole keeps the sweep from merging a block of format 1, which the hole may have.
+	HasHole bool
 }
 
 // Contains reports whether a block is staged, other than in a pack from before a state merge.

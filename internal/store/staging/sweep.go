@@ -87,7 +87,7 @@ func (s *Sweeper) promote(a *Area, reader Reader, number, end uint64, counters *
 			if positions[i], isMerged[i], err = reader.FindParent(p.GetLink(i).Ref()); err != nil {
 				return nil, nil, err
 			}
-		} else if !slices.ContainsFunc(p.Parents(index), func(parent uint16) bool { return !isMerged[parent] }) {
+		} else if (!reader.HasHole || !p.Dots[i].IsLegacy()) && !slices.ContainsFunc(p.Parents(index), func(parent uint16) bool { return !isMerged[parent] }) {
 			positions[i], isMerged[i], ready[index], state.merged[index] = nextPosition, true, true, 1
 			nextPosition++
 		}

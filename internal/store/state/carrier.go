@@ -54,6 +54,24 @@ func MakeCarriedVersionMutation(key []byte, version block.Version, position uint
 	return mergelog.Mutation{Key: makeCarriedVersionKey(key, version), Value: codec.AppendUints(nil, position)}
 }
 
+func makeCarriedBlockKey(hashPrefix uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(keyspace.CarriedBlock), hashPrefix))
+}
+
+// AppendCarriedBlock appends the mutation that makes HasCarrier hold for the original of content, if that is a carrier.
+func AppendCarriedBlock(mutations []mergelog.Mutation, content *block.Block) []mergelog.Mutation {
+	if !content.IsCarrier() {
+		return mutations
+	}
+	return append(mutations, mergelog.Mutation{Key: makeCarriedBlockKey(content.Origin.HashPrefix), Value: keyspace.Present})
+}
+
+// HasCarrier reports whether a carrier of the block with hashPrefix has been merged or filled.
+func (d *DB) HasCarrier(hashPrefix uint64) (bool, error) {
+	value, err := d.GetLatest(makeCarriedBlockKey(hashPrefix))
+	return value != nil, err
+}
+
 // AppendMutations appends the mutations that store o, the outcomes of content at position.
 func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, content *block.Block, position uint64) []mergelog.Mutation {
 	for i := range content.Operations {
@@ -64,7 +82,7 @@ func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, content *b
 	if slices.ContainsFunc(o, func(outcome byte) bool { return CarryOutcome(outcome) != OutcomeAdded }) {
 		mutations = append(mutations, mergelog.Mutation{Key: MakeOutcomeKey(position), Value: o})
 	}
-	return mutations
+	return AppendCarriedBlock(mutations, content)
 }
 
 // ReadCarryOutcomes returns the outcomes of content, the block at position.

@@ -255,6 +255,7 @@ type statusResponse struct {
 	State              string `json:"state"`
 	HeadsDigest        string `json:"heads_digest"`
 	MergedBlocks       uint64 `json:"merged_blocks"`
+	Format1Blocks      uint64 `json:"format_1_blocks"`
 	StagedBlocks       uint64 `json:"staged_blocks"`
 	MissingBlocks      uint64 `json:"missing_blocks"`
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
@@ -301,6 +302,7 @@ func (s *statusResponse) findSource() string {
 
 func (c *apiClient) getStatus(ctx context.Context) (status statusResponse, err error) {
 	err = c.sendJSONRequest(ctx, http.MethodGet, "/v1/status", nil, &status)
+	status.MergedBlocks += status.Format1Blocks // The first release counts them, so the checks span an upgrade.
 	return status, err
 }
 

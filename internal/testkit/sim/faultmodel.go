@@ -98,12 +98,12 @@ func (m *model) mayReturn(v *modelVersion, shown []block.Version, doubtful *bits
 	return v.Time < v.key.purgeTimeLimit || hasLostSuccessor || isConflict && (predatesMigration || v.mayBeNameless())
 }
 
-// mayFollowItsName reports whether the original block of v can merge after all that supersede v, since none of them descends from it.
+// mayFollowItsName reports whether the original block of v can merge after all that supersede v, since none of them descends from it, or a count can have covered it.
 // That merge is blind, so v is live until the next digest scan.
 func (v *modelVersion) mayFollowItsName(e evidence) bool {
 	return slices.ContainsFunc(v.adders, func(original *modelBlock) bool {
 		return !original.isCarrier() && e.mayHaveAny([]*modelBlock{original}) && !slices.ContainsFunc(v.superseders, func(b *modelBlock) bool {
-			return b.history.Test(original.index) && e.hasAny([]*modelBlock{b})
+			return b.history.Test(original.index) && (!e.doubtful.Test(original.index) || original.Dot.IsLegacy()) && e.hasAny([]*modelBlock{b})
 		})
 	})
 }

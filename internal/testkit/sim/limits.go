@@ -56,13 +56,15 @@ type limitChecker struct {
 	node    *node
 	isIdle  bool
 	visited map[uintptr]bool
+	// path has the fields that lead to the visited value.
+	path []string
 }
 
 // checkLimits checks I6 on every running node.
 func (w *world) checkLimits(isIdle bool) {
 	for _, n := range w.nodes {
 		if n.process != nil {
-			checker := limitChecker{n, isIdle, make(map[uintptr]bool)}
+			checker := limitChecker{node: n, isIdle: isIdle, visited: make(map[uintptr]bool)}
 			checker.visitValue(reflect.ValueOf(n.process.replica), "")
 		}
 	}
@@ -70,7 +72,7 @@ func (w *world) checkLimits(isIdle bool) {
 
 func (c *limitChecker) checkSize(name string, size, limit int) {
 	if size > limit {
-		c.node.world.failf("I6: %s of %s has size %d, limit %d", name, c.node.name, size, limit)
+		c.node.world.failf("I6: %s of %s has size %d, limit %d, at %s", name, c.node.name, size, limit, strings.Join(c.path, "."))
 	}
 }
 
@@ -157,7 +159,9 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		// The decoder limits a pack and a request, and Pebble has its own goroutines.
 	default:
 		for i := range structType.NumField() {
+			c.path = append(c.path, structType.Field(i).Name)
 			c.visitValue(value.Field(i), typeName+"."+structType.Field(i).Name)
+			c.path = c.path[:len(c.path)-1]
 		}
 	}
 }

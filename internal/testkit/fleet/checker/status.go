@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/testkit/fleet/record"
@@ -145,7 +146,17 @@ func (h *history) checkConvergence() {
 			h.result.addViolation(Convergence, "%s has the final heads, but its scan of prefix %q differs from another replica's", n.Name, n.final.Prefix)
 		}
 	}
-	h.checkBlockCount(reference.MergedBlocks)
+	h.checkBlockCount(cmp.Or(h.countStoredHistory(reference.HeadsDigest), reference.MergedBlocks))
+}
+
+// countStoredHistory returns the highest count of a node that has headsDigest and no hole, or 0. A snapshot makes a count of format 1 blocks inexact.
+func (h *history) countStoredHistory(headsDigest string) (blockCount uint64) {
+	for _, n := range h.nodes {
+		if last := n.findLastStatus(); last.PrunedBlocks == 0 && last.HeadsDigest == headsDigest {
+			blockCount = max(blockCount, last.MergedBlocks)
+		}
+	}
+	return blockCount
 }
 
 // checkBlockCount detects the loss of writes that were overwritten later, which no final scan shows.

@@ -1,0 +1,73 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// askAboutPurgedVersions asks whether the sender has merged the blocks of the local versions that its collected purges would remove.
+// The base needs no question, and a writer's last such block stands for its earlier ones unless the sender lacks it.
+func (d *Download) askAboutPurgedVersions() (*Step, error) {
+	if !d.progress.OmitsMarkers || !d.GetTarget().KnowsEveryBlock || d.isPurgeChecked || d.destination.View().End <= d.getPass().BaseEnd {
+		return nil, nil
+	}
+	peer, err := d.describeSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	var refs []block.Ref
+	var through []byte
+	var cursor *layerCursor
+	indexes, errFull := make(map[block.Writer]int), errors.New("the question is full")
+	err = d.visitExpectedKeys(&cursor, Interval{After: d.purgeCheckedThrough}, func(expected *expectedKey) error {
+		for _, entry := range expected.local {
+			ref, ok := store.MakeVersionRef(entry)
+			if !ok || entry.Position < peer.BaseEnd || !peer.Purges.MayHaveSuperseded(entry.Version) || !expected.isPurgedOnly(entry) {
+				continue
+			}
+			if isCounted, err := peer.CountsBlock(entry.Dot, entry.Position); err != nil {
+				return err
+			} else if !isCounted {
+				continue
+			}
+			if index, isListed := indexes[ref.Dot.Writer]; !isListed || d.forks.HasWriter(ref.Dot.Writer) {
+				indexes[ref.Dot.Writer], refs = len(refs), append(refs, ref)
+			} else if ref.Dot.Sequence > refs[index].Dot.Sequence {
+				refs[index] = ref
+			}
+		}
+		if len(refs) >= MaxAskedBlocks/2 {
+			through = bytes.Clone(expected.key)
+			return errFull
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errFull) {
+		return nil, err
+	}
+	if d.isPurgeChecked = len(refs) == 0; d.isPurgeChecked {
+		return nil, nil
+	}
+	refs = refs[:min(len(refs), MaxAskedBlocks)]
+	return d.ask(refs, func(isContained []bool) {
+		hasNewWriter := false
+		for i, ref := range refs {
+			if wasKnown := d.forks.HasWriter(ref.Dot.Writer); !isContained[i] {
+				d.forks.Add(ref.Dot)
+				hasNewWriter = hasNewWriter || !wasKnown && d.forks.HasWriter(ref.Dot.Writer)
+			}
+		}
+		if !hasNewWriter {
+			d.purgeCheckedThrough, d.isPurgeChecked = through, through == nil
+		}
+	}), nil
+}
+
+// isPurgedOnly reports whether the sender lacks a local entry, and has no name for it.
+func (e *expectedKey) isPurgedOnly(entry store.Entry) bool {
+	return e.isStored && !slices.Contains(e.versions, entry.Version) && !e.names.Contains(store.MakeName(entry.Version))
+}
