@@ -151,7 +151,7 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 	if w.node.isCursorExpired(w.cursor, view) {
 		return Event{}, ErrCursorExpired
 	}
-	if hole, _ := view.FindNextHole(w.cursor.position); hole.Contains(w.cursor.position) {
+	if hole, _ := findAdjacentHoles(view, w.cursor.position); hole.Contains(w.cursor.position) {
 		return w.readHoleEvent(view, hole)
 	}
 	w.cursor.holeEnd, w.cursor.holeKey = 0, "" // Only a client's own text has them here.

@@ -50,7 +50,7 @@ func (r *replicaRun) getWatchTimeline(view *store.View) uint64 {
 // isCursorExpired reports whether view cannot tell every key that has changed since cursor.
 // Only a marker names a key that was deleted and purged within a hole.
 func (r *replicaRun) isCursorExpired(cursor watchCursor, view *store.View) bool {
-	hole, hasHole := view.FindNextHole(cursor.position)
+	hole, hasHole := findAdjacentHoles(view, cursor.position)
 	return cursor.timeline != r.getWatchTimeline(view) || cursor.position < view.GetPrunedEnd() || hasHole && view.Purges.CollectedEnd > hole.Stamp
 }
 

@@ -12,21 +12,34 @@ const holePageKeyCount, holePageBytes = 16 << 10, 8 << 10
 
 // holePage has the next keys that a hole has changed.
 type holePage struct {
-	keys []string
+	keys []holeKey
 	// lastKey is the last examined key. isLast says that no key follows it.
 	lastKey string
 	isLast  bool
 }
 
-// readHoleEvent is readEvent for a cursor in hole. The log has no blocks there, so it lists the keys whose live versions came with
-// that hole or the adjacent ones. A version that has been superseded since needs no event, because its successor comes later.
+type holeKey struct {
+	key string
+	// hasMarker says that a purge may have removed the winner of key.
+	hasMarker bool
+}
+
+// findAdjacentHoles returns the first hole that ends after position, extended by those that follow it without a stored block.
+// Its Stamp is the least of theirs, since the hole of a lost block can lie between the Stamp and the First of a snapshot's.
+func findAdjacentHoles(view *store.View, position uint64) (holes store.Hole, found bool) {
+	for holes, found = view.FindNextHole(position); found && view.IsInHole(holes.End); {
+		next, _ := view.FindNextHole(holes.End)
+		holes.End, holes.Stamp = next.End, min(holes.Stamp, next.Stamp)
+	}
+	return holes, found
+}
+
+// readHoleEvent is readEvent for a cursor in hole, a result of findAdjacentHoles. The log has no blocks there, so it lists the keys whose
+// live versions came with that hole. A version that has been superseded since needs no event, because its successor comes later.
 func (w *watcher) readHoleEvent(view *store.View, hole store.Hole) (event Event, err error) {
 	cursor, page := &w.cursor, &w.holePage
 	if cursor.holeEnd == 0 {
-		for cursor.holeEnd = hole.End; view.IsInHole(cursor.holeEnd); {
-			next, _ := view.FindNextHole(cursor.holeEnd)
-			cursor.holeEnd = next.End
-		}
+		cursor.holeEnd = hole.End
 	}
 	if len(page.keys) == 0 && !page.isLast {
 		if *page, err = w.readHolePage(hole.Stamp); err != nil {
@@ -34,8 +47,9 @@ func (w *watcher) readHoleEvent(view *store.View, hole store.Hole) (event Event,
 		}
 	}
 	for len(page.keys) > 0 {
-		cursor.holeKey, page.keys = page.keys[0], page.keys[1:]
-		if event.Record, err = w.readHoleWinner([]byte(cursor.holeKey), hole.Stamp); event.Key != "" || err != nil {
+		changed := page.keys[0]
+		cursor.holeKey, page.keys = changed.key, page.keys[1:]
+		if event.Record, err = w.readHoleWinner(changed, hole.Stamp); event.Key != "" || err != nil {
 			return event, err
 		}
 	}
@@ -68,8 +82,9 @@ func (w *watcher) readHolePage(stamp uint64) (page holePage, err error) {
 		if page.isLast = key == nil; page.isLast || err != nil {
 			return page, err
 		}
-		if slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Purged || w.isFromHole(entry, stamp) }) {
-			page.keys, byteCount = append(page.keys, string(key)), byteCount+len(key)
+		hasMarker := slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Purged })
+		if hasMarker || slices.ContainsFunc(entries, func(entry store.Entry) bool { return w.isFromHole(entry, stamp) }) {
+			page.keys, byteCount = append(page.keys, holeKey{string(key), hasMarker}), byteCount+len(key)
 		}
 		if keyCount == holePageKeyCount || byteCount >= holePageBytes {
 			page.lastKey = string(key)
@@ -79,14 +94,14 @@ func (w *watcher) readHolePage(stamp uint64) (page holePage, err error) {
 }
 
 // readHoleWinner takes a key of a holePage. A purged key gives a delete without a version, which checkPurges adds.
-func (w *watcher) readHoleWinner(key []byte, stamp uint64) (Record, error) {
-	isFromHole := func(entry store.Entry) bool { return w.isFromHole(entry, stamp) }
-	record, err := w.readRecord(key, nil, "", func(live []store.Entry, includesLosers bool) bool {
-		// A key without such a version has a marker, whose purge may have uncovered the winner.
-		return live[0].Position < w.cursor.holeEnd && (includesLosers || isFromHole(live[0]) || !slices.ContainsFunc(live, isFromHole))
+func (w *watcher) readHoleWinner(changed holeKey, stamp uint64) (Record, error) {
+	record, err := w.readRecord([]byte(changed.key), nil, "", func(live []store.Entry, includesLosers bool) bool {
+		// A purge since the page was read is later in the log, and reports the winner that it uncovers.
+		return live[0].Position < w.cursor.holeEnd && (includesLosers || changed.hasMarker || w.isFromHole(live[0], stamp))
 	})
 	if errors.Is(err, ErrNotFound) {
-		return Record{Key: string(key), Deleted: true}, nil
+		w.cursor.purges.addUnstored(w.node.store.View(), w.cursor.position)
+		return Record{Key: changed.key, Deleted: true}, nil
 	}
 	return record, err
 }

@@ -165,3 +165,54 @@ func TestWatchRefusesAMalformedHoleCursor(t *testing.T) {
 		}
 	}
 }
+
+// The watch has passed a stored purge of the key, whose tombstone is older than the value that the mirror has.
+func TestWatchReportsASecondPurgeInAHoleAboveTheLastValue(t *testing.T) {
+	fleet, start := newTestFleet(t), time.Now().Add(-time.Hour)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putOrderAt(t, relay, "first", start)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	mirror := startWatchMirror(t, tablet)
+	purgeOrderAt(t, relay, start.Add(time.Second))
+	waitForConvergence(t, relay, tablet)
+	putValue(t, relay, "order", "second")
+	waitForConvergence(t, relay, tablet)
+	requireNoError(t, mirror.followWatch(t, tablet, 0))
+	requireNoError(t, tablet.Close())
+	purgeOrderAt(t, relay, time.Now())
+	overwriteKeys(t, relay, 1, 100, 5000)
+	requireNoError(t, mirror.followWatch(t, returnTablet(t, fleet, relay), 7))
+}
+
+func purgeOrderAt(t *testing.T, relay *dagkv.Node, clock time.Time) {
+	t.Helper()
+	requireNoError(t, relay.ApplyAt([]dagkv.Operation{{Key: "order", Delete: true}}, clock))
+	requireNoError(t, relay.PurgeTombstones())
+	waitForPurge(t, relay, "order")
+}
+
+// The hole has the purge that uncovers the tablet's own edit, and an edit that loses to that one.
+func TestWatchExpiresAtAnUncoveredEditWithALoserFromTheHole(t *testing.T) {
+	fleet, start := newTestFleet(t), time.Now().Add(-time.Hour)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putOrderAt(t, relay, "original", start)
+	for _, name := range []string{"late", "tablet"} {
+		requireNoError(t, fleet.openReady(name, identity.RoleTablet, relay).Close())
+	}
+	late, tablet := fleet.open("late", identity.RoleTablet), fleet.open("tablet", identity.RoleTablet)
+	putOrderAt(t, late, "loser", start.Add(time.Second))
+	putOrderAt(t, tablet, "uncovered", start.Add(2*time.Second))
+	mirror := startWatchMirror(t, tablet)
+	requireNoError(t, relay.ApplyAt([]dagkv.Operation{{Key: "order", Delete: true}}, start.Add(3*time.Second)))
+	copyHistory(t, relay, tablet)
+	requireNoError(t, mirror.followWatch(t, tablet, 0))
+	requireNoError(t, errors.Join(tablet.Close(), relay.PurgeTombstones()))
+	waitForPurge(t, relay, "order")
+	copyHistory(t, late, relay)
+	overwriteKeys(t, relay, 1, 100, 5000)
+	if err := mirror.followWatch(t, returnTablet(t, fleet, relay), 0); !errors.Is(err, dagkv.ErrCursorExpired) {
+		t.Fatalf("the watch ended with %v, expected ErrCursorExpired", err)
+	}
+}

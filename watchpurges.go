@@ -63,8 +63,13 @@ func (p *watchPurges) addOperation(operation *block.Operation, position uint64) 
 // addHole takes any purge since the start of hole for one of a watched key, with the greatest tombstone of all purges.
 func (p *watchPurges) addHole(view *store.View, hole store.Hole) {
 	if hasPurgeFrom(view, hole.First) {
-		p.firstPosition, p.maxTime = min(cmp.Or(p.firstPosition, hole.First), hole.First), max(p.maxTime, view.Purges.Claims.GetTimeLimit()-1)
+		p.addUnstored(view, hole.First)
 	}
+}
+
+// addUnstored adds a purge at position, which is in a hole.
+func (p *watchPurges) addUnstored(view *store.View, position uint64) {
+	p.firstPosition, p.maxTime = min(cmp.Or(p.firstPosition, position), position), max(p.maxTime, max(view.Purges.Claims.GetTimeLimit(), 1)-1)
 }
 
 // checkPurges keeps the versions of each key ascending. A purge is the only way for a winner to decrease: it uncovers an edit that its
@@ -83,14 +88,15 @@ func (w *watcher) checkPurges(ctx context.Context, record Record) (Event, error)
 	tombstones, err := w.node.listPurgedTombstones(ctx, w.run, []byte(event.Key), func(purge purgeBlock) bool {
 		return store.ComparePositions(purge.position, purges.firstPosition) >= 0 && isTimeLater(purge.maxTime)
 	})
-	switch isPurged := slices.ContainsFunc(tombstones, isLater); {
+	switch isPurged, hasUnstoredPurge := slices.ContainsFunc(tombstones, isLater), purges.firstPosition < w.run.store.View().Horizon.End; {
 	case err != nil:
 		return Event{}, err
+	case event.Version == "" || isPurged && event.Deleted && hasUnstoredPurge:
+		// A purge without a stored block may have removed a tombstone that is later than any of tombstones.
+		event.Version = Version(block.Version{Time: purges.maxTime, HashPrefix: math.MaxUint64}.String())
 	case isPurged && event.Deleted:
 		event.Version = Version(slices.MaxFunc(tombstones, block.Version.Compare).String())
-	case event.Version == "":
-		event.Version = Version(block.Version{Time: purges.maxTime, HashPrefix: math.MaxUint64}.String())
-	case isPurged || purges.firstPosition < w.run.store.View().Horizon.End:
+	case isPurged || hasUnstoredPurge:
 		return Event{}, errWatchPurged
 	}
 	return event, nil

@@ -22,4 +22,7 @@ A key that is deleted and purged within the hole has only a marker, whose versio
 It is later than almost every other version of the hole, and the watch must void its cursor for any event below a purged tombstone, so nearly every watch would have ended.
 The delete instead carries the time of the greatest purged tombstone, which the signed claims give. Only a write that is older than the tombstone retention then voids the cursor, as it does after a prune.
 
+A review found three errors. That delete took the version of an earlier, stored purge of its key, which can be below the mirror's value.
+A winner that the purge had uncovered got no event if the hole also had a loser. And adjacent holes used the stamp of the first, although that of a later one can be lower.
+
 A pruned prefix still voids a cursor. It forgets the stamps of the holes in it, so a cursor among the local writes of a download could miss that snapshot.
