@@ -33,6 +33,8 @@ The probe for a read outage now evicts the page on macOS, and opens the file wit
 - The copies of staged blocks looked free. With 150 MiB staged on a disk of 400 MiB, they stopped the fetch (`drop_staged_fills_disk`). They now exist only while the space is ample.
 - The copies could be removed with the rest of a retired store. A power loss after the removal of the index then carried blocks that were still staged, which the test of every I/O operation found at operation 102.
 - A pushed pack could be ingested like a fetched one. But the relay then takes its sender to have that block and all its ancestors, and answered each of its fetches with no block.
+- The upload looked independent of the contact rows. But the uploader's saved heads lack the pushed blocks, so a receiver that was then wiped served without them (`TestWipedReceiverOfAJournalAwaitsItsUploader`).
+  A new incarnation after each upload would close that too, at one more entry per connection.
 
 ## The census
 

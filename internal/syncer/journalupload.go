@@ -59,6 +59,7 @@ func (s *Session) uploadJournal(now time.Time) bool {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.rows.hasUploadedJournal = r.rows.hasUploadedJournal || p != nil
 	if s.journalUpload.sentNumber = cursor; p == nil {
 		s.journalUpload.sentNumber = 0
 		s.journalUpload.passes.RecordFailure(now, journalUploadPolicy)

@@ -172,3 +172,47 @@ func TestPurgeOfAnotherKeyHidesNoValueOfARetiredIndex(t *testing.T) {
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the relay has the value", func() bool { return relay.hasKey("older") })
 }
+
+// addFullWriter returns a tablet whose journal has order/0. It has lost its store, and has no room for a catch-up.
+func (n *testNetwork) addFullWriter(relay *testNode) (*testNode, *smallDisk) {
+	tablet := n.addNode("writer", false)
+	tablet.author = tablet.name
+	relay.write("pruned", 50)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	tablet.write("order", 1)
+	disk := tablet.moveToSmallDisk()
+	tablet.close()
+	requireNoError(n.t, errors.Join(disk.RemoveAll("data/index"), disk.RemoveAll("data/log")))
+	disk.fill(0)
+	tablet.skipsGenesis = true
+	tablet.open()
+	tablet.SetSeedsTried()
+	return tablet, disk
+}
+
+// The uploader's heads from the end of that session lack the uploaded block.
+func TestWipedReceiverOfAJournalAwaitsItsUploader(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, cart := network.addNode("relay", true), network.addNode("cart", false)
+	writer, disk := network.addFullWriter(relay)
+	network.connect(cart, relay)
+	network.runFor(2 * deviceSaveInterval)
+	cart.disconnect()
+	if network.redialFor(10*time.Second, writer, cart); !cart.hasKey("order/0") {
+		t.Fatal("the tablet lacks the uploaded write")
+	}
+	cart.disconnect()
+	cart.sendOnlyRows(relay)
+	cart.replaceDisk(StateJoining)
+	network.connect(cart, relay)
+	cart.expectAwaitedAfter(10*time.Second, writer.name)
+	network.connect(writer, cart)
+	if cart.servesWithoutKey("order/0") {
+		t.Fatal("the tablet serves without order/0, which it has shown and the writer's journal has")
+	}
+	disk.foreignBytes = 0
+	network.redialFor(time.Minute, writer, relay)
+	cart.expectOrderAfterRecovery()
+}

@@ -24,6 +24,13 @@ type rowDriver struct {
 	commits commitQueue
 	// lastEndAt is when a session last ended.
 	lastEndAt time.Time
+	// hasUploadedJournal says that this run has sent blocks that it had not merged.
+	hasUploadedJournal bool
+}
+
+// hasIncompleteHeads reports whether a session may have shared a block that the heads from its end lack. The heads at readiness replace those.
+func (r *Replica) hasIncompleteHeads() bool {
+	return r.rows.hasUploadedJournal && r.State() != StateReady
 }
 
 type rowSession struct {
@@ -279,7 +286,7 @@ func (r *Replica) recordSessionEnd(peer readiness.Incarnation) {
 
 // checkRows is the periodic work.
 func (r *Replica) checkRows(now time.Time) {
-	if r.sendChangedRows(); r.rows.remover.IsDue(now) {
+	if r.sendChangedRows(); r.rows.remover.IsDue(now) && !r.hasIncompleteHeads() {
 		r.requestRemovals(now, r.store.View())
 	}
 }

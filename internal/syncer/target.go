@@ -106,8 +106,11 @@ func (s *Session) sendHeads(request *wire.HeadsRequest, question readiness.Quest
 		return
 	}
 	heads := question.FindSavedHeads(&r.record.current)
-	digest := view.Digest()
-	if heads == nil || machine.GetIncarnationID() != r.record.current.IncarnationID {
+	digest, incarnationID := view.Digest(), machine.GetIncarnationID()
+	if r.hasIncompleteHeads() {
+		incarnationID = ^incarnationID // No entry names this one, so the origin waits as for a holder that has lost its disk.
+	}
+	if heads == nil || incarnationID != r.record.current.IncarnationID {
 		heads = store.ListRefs(view.Heads)
 	} else {
 		digest = heads[0].ID // This equals no digest, so that the current heads replace ambiguous saved ones.
@@ -132,7 +135,7 @@ func (s *Session) sendHeads(request *wire.HeadsRequest, question readiness.Quest
 		part.OriginRunID, part.Path, part.Part, part.PartCount = request.RunID, request.Path, index, len(parts)
 		part.Answer = readiness.Answer{
 			Name: r.config.Name, IsRelay: r.config.IsRelay, Tag: question.Tag,
-			RunID: r.config.RunID, IncarnationID: machine.GetIncarnationID(), State: current.State, IsRestoringWrites: isRestoringWrites, Digest: digest,
+			RunID: r.config.RunID, IncarnationID: incarnationID, State: current.State, IsRestoringWrites: isRestoringWrites, Digest: digest,
 		}
 		if len(request.Selection.NameHashes) > 0 {
 			s.queueForwarded(part)
