@@ -34,8 +34,9 @@ A row per run adds 5 B to a row, and a device keeps up to eight empty rows of ab
 - **A copy from the last 2 s before a crash, restored in place.** The watermark is the same in the copy and on the disk, so the restore leaves it. Every other file then has the content that a crash at the time of the copy would have left,
   and a node must serve offline after a crash. File times differ, but `chown` changes those too. Any file that a write updates is restored with the rest, so only a new watermark before each acknowledgement would show it, at two more fsyncs per write.
   This is the erasure of the last write from both the log and the journal. `TestCopyAfterTheLastWatermarkIsDetectedByAPeer` shows what remains.
+  That cost holds only for a power loss. A rename without an fsync before each commit is visible would survive a kill, and has not been measured, so that case is a known issue.
 - **A `chmod` without birth times.** It gives the same inode, modification time and new change time as an `rsync` into the freed inode (`TestStampTellsARemountFromACopy`). One of the two must be misjudged, and the wait is the safe one.
-  That holds for the metadata that dagkv reads. Android 11 allows `statx`, which would end it there, but no device was available to test that.
+  That holds for the metadata that dagkv reads. Android 11 allows `statx`, which would end it there, but no device was available to test that, so Android is a known issue.
 - **An image that first meets a relay which does not remember its later state.** It equals a killed node, which must be able to remove the entries of its open sessions.
 
 ## The faults of the upload barrier and of readiness in the third release
@@ -56,7 +57,7 @@ A row per run adds 5 B to a row, and a device keeps up to eight empty rows of ab
 | Exported writes are awaited | `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`: no write after the session is awaited. An export is no longer recorded. |
 | A recovery among slow tablets takes minutes | `TestWipedTabletsRecoverAmongSixtyRelays` |
 | Restored relays serve before a late tablet dials | `TestRestoredRelaysWaitForATabletThatDialsLate` |
-| A copy after the last watermark; a `chmod` without birth times | The limits above |
+| A copy after the last watermark; a `chmod` without birth times | The limits and known issues above |
 | A wiped tablet that no peer remembers does not wait for a full relay | A limit: without a mark or a row in reach it equals a new device, which must join while a relay is down (`TestNewDeviceDoesNotWaitForALostRelay`). |
 | A new device does not join past an unreadable block on short connections | `TestNewDeviceJoinsPastAGapOverShortAndRareConnections`. Refusals had expired after 60 s, which only the barrier needed. |
 
