@@ -18,6 +18,7 @@ const (
 	countCacheCorruption    = "corrupted byte of the value cache"
 	countDownloadCorruption = "corrupted byte of a download"
 	countSegmentCorruption  = "corrupted byte of an encoded segment"
+	countJournalCorruption  = "corrupted byte of the journal"
 	countCorruptedCopies    = "corrupted byte in both copies"
 	countReadError          = "failed read"
 	countRebuild            = "rebuild without a restart"

@@ -8,7 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// The seeds from firstLateOriginalSeed on run mergeLateOriginal. The random seeds do not reach its order of events.
+// The next billion seeds from firstLateOriginalSeed run mergeLateOriginal. The random seeds do not reach its order of events.
 const firstLateOriginalSeed = 3_000_000_000
 
 func (s *scenario) configureLateOriginal(uint64) (description string) {

@@ -24,6 +24,9 @@ var (
 // minCoveringSeedCount seeds must together reach every fault and event.
 const minCoveringSeedCount = 400
 
+// journalSeedCount seeds from firstJournalSeed on are in the default run of TestSeeds.
+const journalSeedCount = 8
+
 // rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
 var rareSeeds = []uint64{309, 357, 417, 1221}
 
@@ -55,6 +58,9 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 	}
 	if *seedRange == "" && !testing.Short() {
 		seeds = append(seeds, scriptedSeeds...)
+		for offset := range uint64(journalSeedCount) {
+			seeds = append(seeds, firstJournalSeed+offset)
+		}
 	}
 	return seeds
 }
@@ -82,7 +88,7 @@ func TestSeeds(t *testing.T) {
 			t.Logf("%d seeds, %d blocks, %d received, %d duplicates; convergence p50 %v, p99 %v, max %v", len(times), total.BlockCount,
 				total.BlocksReceived, total.BlocksDuplicate, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
 		}
-		for _, name := range []string{countLostVersion, countRevivedVersion} {
+		for _, name := range []string{countLostVersion, countRevivedVersion, countJournalCorruption} {
 			t.Logf("%8d %s", total.Counts[name], name)
 		}
 		for _, name := range listCountNames() {
