@@ -91,7 +91,38 @@ func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 	if !defect.IsEnabled(defect.PruneUnreplicated) {
 		end = min(end, view.Replication.ReplicatedEnd)
 	}
+	// Only checkpointed blocks are pruned, and a budget may be smaller than the interval between checkpoints.
+	if packBytes > float64(budgetBytes) && end > s.state.GetCheckpointEnd() {
+		_ = s.Checkpoint() // The store has logged a failure, and the next proposal tries again.
+	}
 	return s.readExactPrefix(min(end, s.state.GetCheckpointEnd()))
+}
+
+// ProposeHolePrune returns the prefix whose removal joins the oldest holes, so that the others take half of budgetBytes in memory.
+// It keeps the unreplicated writes, and does not count the pruned prefix or the newest hole, which no pruning can shrink.
+// Its End is 0 if the holes are within the budget.
+func (s *Store) ProposeHolePrune(budgetBytes int) (Prefix, error) {
+	view, byteCount := s.View(), 0
+	var joined []Hole
+	for _, hole := range slices.Backward(view.Holes[:max(len(view.Holes)-1, 0)]) {
+		if hole.First == 0 {
+			break
+		}
+		if byteCount += hole.EstimateMemory(); byteCount > budgetBytes/2 && hole.End <= view.Replication.ReplicatedEnd {
+			joined = append(joined, hole)
+		}
+	}
+	if byteCount <= budgetBytes {
+		return Prefix{}, nil
+	}
+	for _, hole := range joined {
+		if positions, err := s.ReadHolePrefixHeads(hole); err != nil {
+			return Prefix{}, err
+		} else if positions != nil && view.IsUsablePrefixEnd(hole.End) {
+			return s.readHeads(hole.End, positions)
+		}
+	}
+	return Prefix{}, nil
 }
 
 // Prune does one step of removing the blocks of prefix, a result of ProposePrune or

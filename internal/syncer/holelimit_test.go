@@ -8,52 +8,45 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-func TestKnownFaultTabletHasNoLimitOnNeededHoles(t *testing.T) {
+// Each state of the peer has headsPerHole new heads, and the tablet merges a block of its own before it.
+func TestPruningLimitsTheMemoryOfHoles(t *testing.T) {
 	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, peer := network.addNode("tablet", false), network.addNode("peer", false)
-	for index := range uint64(maxOptionalHoles + 2) {
-		tablet.write(fmt.Sprint("stored-", index), 1)
-		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, index+10, "pruned")
-		peer.pruneLog()
-		link := network.connect(peer, tablet)
-		network.converge(time.Minute)
-		link.close(nil)
-	}
-	holeCount := len(tablet.store.View().Holes)
-	expectFailure(t, holeCount <= maxOptionalHoles, fmt.Sprintf("the tablet lists %d holes", holeCount))
-}
-
-// The simulator's check of I6 allows 64 entries on an idle node, and Frontier.holeHeads has one for each head of a hole.
-func TestKnownFaultHeadsOfOptionalHolesExceedTheIdleLimit(t *testing.T) {
-	t.Parallel()
-	const maxIdleEntries, headsPerHole = 64, 3
-	network := newTestNetwork(t)
-	tablet, relay := network.addNode("tablet", false), network.addNode("relay", true)
-	relay.config.SnapshotMinBytes = 1
-	writers := make([]*testNode, headsPerHole)
-	for index := range writers {
-		writers[index] = network.addNode(fmt.Sprint("writer-", index), false)
-	}
-	synchronizeWithRelay := func(node *testNode) {
-		link := network.connect(node, relay)
-		network.maintainUntil(time.Minute, "the node has the relay's heads", func() bool { return node.store.View().Digest() == relay.store.View().Digest() })
-		link.close(nil)
-	}
-	for range maxOptionalHoles {
-		for index, writer := range writers {
-			for range 4 {
-				writer.write(fmt.Sprint("key-", index), 20)
+	const headsPerHole = 250
+	for name, test := range map[string]struct {
+		isPeerRelay bool
+		limit       int
+	}{"with a relay": {true, holeBudgetBytes}, "without one": {false, unconfirmedBudgetFactor * holeBudgetBytes}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := newTestNetwork(t)
+			tablet, peer := network.addNode("tablet", false), network.addNode("peer", test.isPeerRelay)
+			tablet.config.RetentionBytes = DefaultRetentionBytes
+			genesis := peer.readLink(0)
+			roundCount := uint64(test.limit/(headsPerHole*128) + 4)
+			for round := range int(roundCount) {
+				tablet.write(fmt.Sprint("stored-", round), 1)
+				peer.writeBlock(block.Dot{Writer: forkedWriter - 1, Sequence: uint64(round + 1)}, uint64(round+10), "linked")
+				for index := range headsPerHole {
+					content := makeWriteBlock(fmt.Sprint(round, "/", index))
+					content.Author, content.Dot = []byte("writer"), block.Dot{Writer: forkedWriter + block.Writer(round*headsPerHole+index), Sequence: 1}
+					peer.ingest([]block.Link{genesis}, content)
+				}
+				peer.pruneLog()
+				link := network.connect(peer, tablet)
+				network.converge(time.Minute)
+				network.maintainUntil(time.Minute, "the holes are within their budget", func() bool {
+					holes, byteCount := tablet.store.View().Holes, 0
+					for _, hole := range holes[min(1, len(holes)-1) : len(holes)-1] {
+						byteCount += hole.EstimateMemory()
+					}
+					return byteCount <= test.limit
+				})
+				link.close(nil)
 			}
-		}
-		for _, writer := range writers {
-			synchronizeWithRelay(writer)
-		}
-		synchronizeWithRelay(tablet)
+			requireSnapshotCount(t, tablet, roundCount)
+			if view := tablet.store.View(); view.GetPrunedEnd() == 0 || len(view.Holes) < 4 || !tablet.hasKey("stored-0/0") {
+				t.Errorf("the tablet has pruned %d blocks and has %d holes, expected the newest holes and every key", view.GetPrunedEnd(), len(view.Holes))
+			}
+		})
 	}
-	headCount := 0
-	for _, hole := range tablet.store.View().Holes {
-		headCount += len(hole.Heads)
-	}
-	expectFailure(t, headCount <= maxIdleEntries, fmt.Sprintf("the tablet's holes have %d heads", headCount))
 }

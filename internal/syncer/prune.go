@@ -16,7 +16,9 @@ const (
 	// DefaultRetentionBytes keeps about three hours of the fleet's peak for peers without a relay.
 	DefaultRetentionBytes   = 512 << 20
 	unconfirmedBudgetFactor = 2
-	maxPruningAskDelay      = time.Minute
+	// holeBudgetBytes limits the memory of the holes of a node that prunes by size: about 2,000 holes with one head, or 40 with 100.
+	holeBudgetBytes    = 512 << 10
+	maxPruningAskDelay = time.Minute
 )
 
 var errPrefixUnreplicated = errors.New("the prefix has a local write whose confirmation is void")
@@ -51,11 +53,11 @@ func (r *Replica) maintainLog() (more bool, err error) {
 		}
 	case current.prefix.End == 0:
 		// A tablet must ask a relay about this prefix.
-		next.prefix, err = r.proposePrefix(space, store.SpaceLow, r.config.RetentionBytes)
+		next.prefix, err = r.proposePrefix(space, store.SpaceLow, 1)
 		next.isApproved = r.config.IsRelay && next.prefix.End > 0
 	default:
 		// This prefix cannot wait for a relay's answer.
-		next.prefix, err = r.proposePrefix(space, store.SpaceFull, unconfirmedBudgetFactor*r.config.RetentionBytes)
+		next.prefix, err = r.proposePrefix(space, store.SpaceFull, unconfirmedBudgetFactor)
 		if next.prefix.End == 0 {
 			return false, err
 		}
@@ -90,17 +92,20 @@ func (r *Replica) shortenPrefix(prefix store.Prefix, space spaceState) store.Pre
 	return prefix
 }
 
-// proposePrefix returns the prefix to prune for free space, from minLevel on, or else the one that exceeds budgetBytes.
-func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, budgetBytes int64) (store.Prefix, error) {
+// proposePrefix returns the prefix to prune for free space, from minLevel on, or else the one that exceeds budgetFactor times a budget.
+func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, budgetFactor int) (store.Prefix, error) {
 	if space.level >= minLevel {
 		if prefix, err := r.proposeForSpace(r.getMinFreedBytes(space)); prefix.End > 0 || err != nil {
 			return prefix, err
 		}
 	}
-	if budgetBytes >= unlimitedRetentionBytes {
+	if r.config.RetentionBytes >= unlimitedRetentionBytes {
 		return store.Prefix{}, nil
 	}
-	return r.store.ProposePrune(budgetBytes)
+	if prefix, err := r.store.ProposeHolePrune(budgetFactor * holeBudgetBytes); prefix.End > 0 || err != nil {
+		return prefix, err
+	}
+	return r.store.ProposePrune(int64(budgetFactor) * r.config.RetentionBytes)
 }
 
 // proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.

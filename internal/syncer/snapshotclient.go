@@ -14,7 +14,7 @@ import (
 const minResumeBlocks = 1024
 
 // maxOptionalHoles is the number of holes from which a tablet takes blocks although a snapshot would be cheaper.
-// Each hole costs memory, and a round trip in a peer's discovery. Only pruning joins them.
+// Each hole ends the watches, and costs a round trip in a peer's discovery. holeBudgetBytes, and not this, limits their memory.
 const maxOptionalHoles = 32
 
 // downloadHost is the download.Host of a replica. Its methods run under Replica.mutex.

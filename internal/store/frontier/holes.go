@@ -44,6 +44,12 @@ func (h Hole) EndsWithoutHead() bool {
 	return len(h.Heads) == 0 || h.Heads[len(h.Heads)-1].Position+1 < h.End
 }
 
+// EstimateMemory returns the bytes of h, and of its entries in Frontier.holeHeads.
+func (h Hole) EstimateMemory() int {
+	const entryBytes = 128
+	return entryBytes * (1 + len(h.Heads))
+}
+
 // History says which merged blocks the log does not store. Views share it, so it is replaced, never modified.
 type History struct {
 	// Holes ascend. Only the first may start at position 0.

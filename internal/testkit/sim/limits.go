@@ -14,6 +14,8 @@ const (
 	maxIdleElements  = 64
 	maxIdleBytes     = 64 << 10
 	maxStreamWriters = 1 << 13
+	// maxHoleEntries fill the syncer's holeBudgetBytes.
+	maxHoleEntries = 4096
 	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
 	maxFragmentBytes                             = 9 << 10
 	maxTabletCachedPacks                         = 32
@@ -42,6 +44,8 @@ var lengthLimits = map[string]int{
 	"syncer.pacer.boundaries":         1024,
 	"mergelog.Writer.copyBuffer":      1 << 20,
 	"mergelog.Writer.buffer":          1 << 20,
+	"frontier.History.Holes":          maxHoleEntries,
+	"frontier.Frontier.holeHeads":     maxHoleEntries,
 	"frontier.Fill.Missing":           1 << 16,
 	"syncer.fillSession.refused":      1 << 16,
 	"syncer.servedFill.refused":       4096,
