@@ -116,8 +116,12 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 		return state.OutcomeObsolete, live, nil // The original has merged, so its name is not needed.
 	}
 	// The count of the dot stands for another block if content is the original, or if the original would have removed a live version.
+	// A live version with the zero dot proves nothing, since it may only lack its name.
+	isEvidence := func(version block.Version) bool {
+		return isLive(version) && !slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version && entry.Dot.IsLegacy() })
+	}
 	var origin block.Dot
-	if content.IsCarrier() && !slices.ContainsFunc(content.Operations[index].Supersedes, isLive) {
+	if content.IsCarrier() && !slices.ContainsFunc(content.Operations[index].Supersedes, isEvidence) {
 		origin = content.Origin.Dot
 	}
 	// A version that a carrier has added and that is not live is superseded, also if its name is forgotten.
@@ -176,7 +180,7 @@ func (s *Store) omitPurgedOperations(carrier *block.Block) error {
 		if s.frontier.Purges.MayHaveSuperseded(carrier.GetVersion(i, nil)) {
 			if live, err := s.state.FindCommittedVersions(operation.Key); err != nil {
 				return err
-			} else if len(live) == 0 {
+			} else if len(live) == 0 || live[0].Version.Compare(carrier.GetVersion(i, nil)) < 0 {
 				continue
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/retirement"
 	"github.com/norvane/dagkv/internal/store/state"
@@ -79,6 +80,43 @@ func (s *Store) FindDotlessWitness(positions []uint64) []block.Ref {
 		return isWitness
 	})
 	return ListRefs(witness)
+}
+
+// dotlessProofs finds the local versions with the zero dot that the peer of an installation has merged, since it counts descendants of them.
+type dotlessProofs struct {
+	installation *Installation
+	// The peer has the prefixes of the log that end at provenEnd or before, and none that includes position unprovenFirst.
+	provenEnd, unprovenFirst uint64
+}
+
+func (p *dotlessProofs) isMergedRemotely(held Entry) bool {
+	in := p.installation
+	countsAll := func(refs []block.Ref) bool {
+		return len(refs) > 0 && !slices.ContainsFunc(refs, func(ref block.Ref) bool {
+			return ref.Dot.IsLegacy() || !in.countsLocalBlock(ref.Dot)
+		})
+	}
+	// The heads of a state merge stand for its versions, without the local writes before them.
+	isOwnHole := func(hole Hole) bool {
+		return hole.First > 0 && hole.Stamp == held.Position && countsAll(ListRefs(hole.Heads))
+	}
+	if held.Position < p.provenEnd || held.IsInstalled() && slices.ContainsFunc(in.start.Holes, isOwnHole) {
+		return true
+	}
+	if last := held.Position | (frontier.PrefixHeadsInterval - 1); held.Position < p.unprovenFirst {
+		if countsAll(in.store.FindDotlessWitness([]uint64{min(last, in.start.End-1)})) {
+			p.provenEnd = min(last+1, in.start.End)
+		} else {
+			p.unprovenFirst = held.Position - held.Position%frontier.PrefixHeadsInterval
+		}
+	}
+	return held.Position < p.provenEnd
+}
+
+// countsLocalBlock reports whether the peer counts a merged block. The last block of its writer tells whether the base has it.
+func (in *Installation) countsLocalBlock(dot block.Dot) bool {
+	entry, err := in.store.FindContextEntry(dot.Writer)
+	return err == nil && in.keys.remote.countsBlock(dot, entry.Position)
 }
 
 func hasDotlessHead(heads []Head) bool {

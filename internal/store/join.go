@@ -20,7 +20,9 @@ type joinSide struct {
 	hasUnsharedCollectedPurge bool
 	// hasMerged is false if a count of dot may stand for another block than that of held. It is nil outside an installation.
 	hasMerged func(held Entry, dot block.Dot) bool
-	findFloor func() Name
+	// hasMergedDotless reports whether this side is known to have merged held, which has the zero dot. It is nil outside an installation.
+	hasMergedDotless func(held Entry) bool
+	findFloor        func() Name
 	// countsBlock reports whether this side's context counts the block with dot, at a local log position. It holds for the zero dot.
 	countsBlock func(dot block.Dot, position uint64) bool
 	// holder is nil if it has no context.
@@ -45,7 +47,10 @@ func (s *joinSide) hasForgotten(held Entry) bool {
 	isBelowFloor := slices.ContainsFunc(s.entries, isLater) && MakeName(held.Version).Compare(s.findFloor()) <= 0
 	isImplied := func(dot block.Dot, position uint64) bool {
 		isSuccessor := func(entry Entry) bool {
-			return isLater(entry) && (entry.Purged && isPurgeable || !entry.Purged && isBelowFloor && !dot.IsLegacy()) && s.isUnshared(entry)
+			if entry.Purged {
+				return isLater(entry) && isPurgeable && s.isUnshared(entry)
+			}
+			return isLater(entry) && isBelowFloor && s.isUnshared(entry) && (!dot.IsLegacy() || s.hasMergedDotless != nil && s.hasMergedDotless(held))
 		}
 		if slices.ContainsFunc(s.entries, isSuccessor) || defect.IsEnabled(defect.AbsenceDeletes) {
 			return s.countsBlock(dot, position)

@@ -266,8 +266,8 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 		return nil, err
 	}
 	// Without a dot, nothing tells a concurrent version from one whose name is forgotten, or whose key is purged.
-	if version.Dot.IsLegacy() && version.HasLostEntry && len(live) > 0 && live[0].Version.Compare(version.Version) > 0 ||
-		version.Dot.IsLegacy() && len(live) == 0 && s.View().Purges.MayHaveSuperseded(version.Version) {
+	hasLater := len(live) > 0 && live[0].Version.Compare(version.Version) > 0
+	if version.Dot.IsLegacy() && (hasLater && version.HasLostEntry || !hasLater && s.View().Purges.MayHaveSuperseded(version.Version)) {
 		return nil, nil //nolint:nilnil // See the comment.
 	}
 	carrier := makeEntryCarrier(version.Key, version.Entry, Content{Author: version.Author, Value: version.Value})

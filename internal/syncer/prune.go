@@ -39,6 +39,7 @@ type pruning struct {
 func (r *Replica) maintainLog() (more bool, err error) {
 	r.mutex.Lock()
 	current, space := r.pruning, r.space
+	awaitsFetches := space.level < store.SpaceLow && slices.ContainsFunc(r.sessions, (*Session).hasOutdatedDotlessFetch)
 	r.mutex.Unlock()
 	_ = r.store.CommitReleasedHole() // The store has logged a failure, and the next step tries again.
 	var next pruning
@@ -47,6 +48,8 @@ func (r *Replica) maintainLog() (more bool, err error) {
 		return false, nil
 	case r.store.HasDamagedIndex():
 		// The rebuild discards the index, so the log must keep its blocks. This drops the proposed prefix.
+	case current.isApproved && awaitsFetches:
+		return false, nil
 	case current.isApproved:
 		if more, err = r.prune(r.shortenPrefix(current.prefix, space)); more || err != nil {
 			return err == nil, err
@@ -116,7 +119,7 @@ func (r *Replica) proposeForSpace(minBytes int64) (store.Prefix, error) {
 // askAboutPruning asks a relay whether it has the proposed prefix. A tablet upstream forwards the question.
 func (r *Replica) askAboutPruning(now time.Time) {
 	p, asked := &r.pruning, r.upstream
-	if p.prefix.End == 0 || p.isApproved || now.Sub(p.askedAt) < p.askDelay || slices.ContainsFunc(r.sessions, (*Session).hasOutdatedDotlessFetch) {
+	if p.prefix.End == 0 || p.isApproved || now.Sub(p.askedAt) < p.askDelay {
 		return
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay }); index >= 0 && (asked == nil || !asked.peer.IsRelay) {

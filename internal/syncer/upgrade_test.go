@@ -334,3 +334,21 @@ func TestOnlyHeadOfAFirstSnapshotOutlastsAChildOfItsAncestor(t *testing.T) {
 		t.Errorf("the tablet has %d heads, expected those of the snapshot and of the branch", len(heads))
 	}
 }
+
+// The relay has pruned the overwrites, and has forgotten the name. It counts a descendant of the tablet's version.
+func TestFormat1VersionIsRemovedWithoutItsName(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	source := network.addNode("source", false)
+	source.writeLegacy("key", 10)
+	source.joinLegacyHeads()
+	tablet := network.addNodeFromState("tablet", source)
+	for index := range uint64(40) {
+		source.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 11+index, "key")
+	}
+	source.write("last", 1)
+	relay := network.addNodeFromStateWithRole("relay", true, source)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has the last write", func() bool { return tablet.hasKey("last/0") })
+	tablet.requireVersionsOf(source, "key")
+}
