@@ -101,7 +101,7 @@ type Host interface {
 	PrefersBlocks() bool
 	// IsDrained reports whether no block can merge any more while the fetches are paused.
 	IsDrained(now time.Time) bool
-	// StartInstallation reports whether it has. Finish, Retry or RecordFailure then follows.
+	// StartInstallation reports whether it has. Finish, RetryExclusively or RecordFailure then follows.
 	StartInstallation(now time.Time) bool
 }
 
@@ -333,17 +333,12 @@ func (c *Client) Leave() {
 	c.step, c.sender, c.senderName = StepNone, nil, ""
 }
 
-// Retry follows an installation that has become outdated. The download goes on with the same peer.
-func (c *Client) Retry(now time.Time) {
-	name := c.senderName
+// RetryExclusively follows an installation that has become outdated. The download goes on with the same
+// peer, and the fetches stay paused: the slow one whose blocks have outdated the installation would start again.
+func (c *Client) RetryExclusively(now time.Time) {
+	sender, name := c.sender, c.senderName
 	c.Leave()
 	c.Request(now, name, c.purpose)
-}
-
-// RetryExclusively is Retry without an end of the pause. The slow fetch whose blocks have outdated the installation would start again.
-func (c *Client) RetryExclusively(now time.Time) {
-	sender := c.sender
-	c.Retry(now)
 	c.step, c.sender = StepWaiting, sender
 }
 

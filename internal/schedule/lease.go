@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -87,7 +88,7 @@ func (s *Scheduler) grantLease(now time.Time) {
 			isAwaited = true
 		}
 	}
-	if isAwaited || s.cutReplacedBlocks() {
+	if isAwaited {
 		return
 	}
 	l.owner, l.successor, l.waitingSince = next, nil, time.Time{}
@@ -100,19 +101,8 @@ func (s *Scheduler) grantLease(now time.Time) {
 	}
 }
 
-// cutReplacedBlocks ends the connections that are still delivering a large block, and reports whether there is one.
-// The next fetch starts once they are removed, and so continues from their saved prefixes.
-func (s *Scheduler) cutReplacedBlocks() (isPending bool) {
-	for _, peer := range s.peers {
-		if peer.phase == PhaseStoppingCatchUp && peer.fetch.isReplaced && peer.fetch.resumableBytes > maxOverlapBytes {
-			s.actions, isPending = append(s.actions, Action{Kind: ActionCut, Peer: peer}), true
-		}
-	}
-	return isPending
-}
-
 // isRepeatingBlock reports whether another fetch is delivering the same large block as peer, and has preempted or overtaken it.
-// cutReplacedBlocks knows of no block before its first fragment, and of none that arrives without the lease.
+// considerPreemption knows of no block before its first fragment, and of none that arrives without the lease.
 func (s *Scheduler) isRepeatingBlock(now time.Time, peer *Peer) bool {
 	f := &peer.fetch
 	return f.resumableBytes > maxOverlapBytes && slices.ContainsFunc(s.peers, func(other *Peer) bool {
@@ -184,7 +174,7 @@ func (s *Scheduler) sharesStall(now time.Time, peer *Peer) bool {
 // considerPreemption takes the lease from an owner that has stalled, that keeps
 // another branch waiting, or that package selection replaces.
 func (s *Scheduler) considerPreemption(now time.Time) {
-	l, owner := &s.lease, s.lease.owner
+	l, owner, f := &s.lease, s.lease.owner, &s.lease.owner.fetch
 	if owner.phase != PhaseCatchingUp {
 		return
 	}
@@ -193,8 +183,12 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 		if l.successor != nil {
 			owner.DelayUntil(now.Add(failureDelay))
 			s.stopFetch(now, owner)
-			owner.fetch.isReplaced = owner.isRelay && l.successor.isRelay
-			l.release(owner)
+			// The successor resumes a large block from the prefix that the closed connection saves.
+			if owner.isRelay && l.successor.isRelay && f.resumableBytes > maxOverlapBytes {
+				s.cutConnection(owner)
+			} else {
+				l.release(owner)
+			}
 		}
 		return
 	}
@@ -217,14 +211,12 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 	if owner.fetch.byteCount == 0 {
 		owner.extendedSlice = min(2*elapsed, maxTimeSlice)
 	}
-	f := &owner.fetch
 	s.stopFetch(now, owner)
-	f.isReplaced = hasSameBlocks
 	if hasSameBlocks && f.blockCount+f.resumableBytes > 0 {
 		f.drainDeadline = now.Add(StopTimeout)
 	}
 	if hasSameBlocks && f.sender.ExceedsDuration(float64(f.resumableBytes), DrainTimeout) {
-		s.actions = append(s.actions, Action{Kind: ActionCut, Peer: owner})
+		s.cutConnection(owner)
 	}
 }
 
@@ -247,6 +239,9 @@ func (s *Scheduler) findOtherBranch(now time.Time, elapsed time.Duration) *Peer 
 	return find(now, func(peer *Peer) bool {
 		if peer.isUpload && owner.isBetweenRelays && elapsed < maxTimeSlice {
 			return false // A tablet's own writes need no lease.
+		}
+		if elapsed < backoff.MaxConvergenceDelay && s.selector.IsSlower(now, peer.name, owner.name) {
+			return false // It would first send the blocks that both have.
 		}
 		if peer.Relation == tree.RelationSubscriber && peer.fetch.needsLease && !peer.Offer.HasNewBlocks {
 			return true

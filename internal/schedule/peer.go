@@ -107,16 +107,15 @@ type fetch struct {
 	interruptsUpstream      bool
 	startedAt, lastProgress time.Time
 	// drainDeadline ends the wait of other fetches for a stopping one.
-	drainDeadline              time.Time
-	byteCount                  uint64
+	drainDeadline time.Time
+	// storedBytes is the part of byteCount up to the last new block.
+	byteCount, storedBytes     uint64
 	blockCount, duplicateCount int
 	// sender is measured while the fetch reserves blocks.
 	sender selection.Sender
 	// resumableBytes is the rest of the large block that is arriving, and resumableDigest names its payload.
 	resumableBytes  int
 	resumableDigest block.ID
-	// isReplaced says that the fetch was stopped for a peer that probably has the same blocks.
-	isReplaced bool
 	// hasYielded says that the fetch was stopped so that another peer can claim its blocks.
 	// isSuperseded says that a relay has taken them before it had drained.
 	hasYielded, isSuperseded bool
@@ -189,7 +188,9 @@ func (p *Peer) RestartCatchUp() { p.fetch.isRestartRequested = true }
 // RecordProgress counts a received fragment, and the new and the duplicate blocks of the pack that it completes.
 func (p *Peer) RecordProgress(now time.Time, byteCount uint64, blockCount, duplicateCount int) {
 	p.fetch.byteCount += byteCount
-	p.fetch.blockCount += blockCount
+	if p.fetch.blockCount += blockCount; blockCount > 0 {
+		p.fetch.storedBytes = p.fetch.byteCount
+	}
 	p.fetch.duplicateCount += duplicateCount
 	if !p.isOverlapping() {
 		p.RecordWorking(now)

@@ -216,7 +216,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 	// A tree edge between relays carries the writes of the whole fleet, so it is not closed for a slower sender's lead.
 	isRelayEdge := peer.isBetweenRelays && peer.Relation != tree.RelationStandby && !peer.fetch.isPreempted
 	if !isRelayEdge && s.isRepeatingBlock(now, peer) {
-		s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
+		s.cutConnection(peer)
 	}
 	silence := now.Sub(peer.fetch.lastProgress)
 	switch peer.phase {
@@ -240,7 +240,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 		}
 		// Other peers have delivered all that it has announced, so the packs that it still has in flight are duplicates.
 		if peer.phase == PhaseStoppingCatchUp && peer.fetch.isPreempted && peer.isStalled(now) && peer.fetch.byteCount > 0 && !peer.Offer.HasNewBlocks {
-			s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
+			s.cutConnection(peer)
 		}
 	case PhaseIdle:
 	}
@@ -252,6 +252,10 @@ func (s *Scheduler) startFetch(now time.Time, peer *Peer, kind ActionKind) {
 	peer.fetch.interruptsUpstream = peer.interruptsUpstream()
 	peer.Offer.HasNewBlocks, peer.Offer.FillsGap = false, false
 	s.actions = append(s.actions, Action{Kind: kind, Peer: peer})
+}
+
+func (s *Scheduler) cutConnection(peer *Peer) {
+	s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
 }
 
 func (s *Scheduler) stopFetch(now time.Time, peer *Peer) {

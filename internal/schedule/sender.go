@@ -13,7 +13,7 @@ func (p *Peer) isReserving() bool { return p.fetch.isExclusive || p.HasClaims() 
 // measureSender updates the rate of a fetch while it is reserving blocks.
 func (s *Scheduler) measureSender(now time.Time, peer *Peer) {
 	f := &peer.fetch
-	if !peer.isReserving() || peer.phase.isStopping() {
+	if !peer.isReserving() {
 		f.sender = selection.Sender{}
 		return
 	}
@@ -25,13 +25,14 @@ func (s *Scheduler) measureSender(now time.Time, peer *Peer) {
 // estimateRemainingBytes is at least as much as has arrived, since this node's other blocks hide as many of the peer's lead.
 func (p *Peer) estimateRemainingBytes() float64 {
 	f := &p.fetch
-	startedCount := float64(f.blockCount + min(f.resumableBytes, 1))
-	if startedCount == 0 {
+	switch {
+	case f.blockCount > 0:
+		return float64(f.resumableBytes) + float64(max(p.Offer.LeadBlocks, uint64(f.blockCount)))*float64(f.storedBytes)/float64(f.blockCount)
+	case f.resumableBytes > 0:
+		return float64(max(p.Offer.LeadBlocks, 1))*float64(f.byteCount+uint64(f.resumableBytes)) - float64(f.byteCount)
+	default:
 		return selection.UnknownBytes
 	}
-	meanBlockBytes := (float64(f.byteCount) + float64(f.resumableBytes)) / startedCount
-	unstartedCount := max(float64(p.Offer.LeadBlocks)-float64(min(f.resumableBytes, 1)), float64(f.blockCount))
-	return float64(f.resumableBytes) + unstartedCount*meanBlockBytes
 }
 
 // chooseSuccessor returns the accepted peer that must replace sender, or nil. It keeps a sender whose packs wait for this node.

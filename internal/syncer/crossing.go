@@ -24,6 +24,8 @@ const (
 	deliveryTimeout = backoff.ConvergenceTime / 6
 	// relayBacklogTimeout is how long a ready relay waits for another relay's backlog without evidence that it overlaps a peer's hole.
 	relayBacklogTimeout = 2 * deliveryTimeout
+	// overlappingBacklogTimeout applies with that evidence, since no state must follow. Both also limit any node's wait for a slow sender.
+	overlappingBacklogTimeout = backoff.ConvergenceTime - deliveryTimeout
 	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several probes.
 	gapSettleTime = backoff.ConvergenceTime / 20
 	// minRefusalDuration is how long refusals of state must recur before a node stops waiting for it. It is below download.MaxRetryDelay.
@@ -140,7 +142,14 @@ func (s *Session) mayDeliver(now time.Time, ref block.Ref, deadline time.Time) b
 		return true
 	}
 	// A relay that can read ref sends it in log order, so after any amount of unrelated blocks.
-	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) || s.fetch.IsLate(now, deadline.Add(backoff.ConvergenceTime-deliveryTimeout)) {
+	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) {
+		return false
+	}
+	timeout := relayBacklogTimeout
+	if now.Sub(s.replica.gaps.overlapAt) < relayBacklogTimeout {
+		timeout = overlappingBacklogTimeout
+	}
+	if s.fetch.IsLate(now, deadline.Add(timeout)) {
 		return false
 	}
 	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(deadline) || slices.Contains(g.readable, ref)) &&

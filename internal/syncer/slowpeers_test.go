@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,4 +101,18 @@ func TestSlowRelayInterruptsAFastUploadOnlyOnce(t *testing.T) {
 		link.bytesPerStep, link.reportsPartialFrames = 200, true
 		network.runUntil(backoff.ConvergenceTime/2, "the backlog arrives at "+relay.name, func() bool { return relay.hasKey("random/299") })
 	}
+}
+
+// Each peer has a head that the other lacks, so the lease rotates between them. The tablet alone takes 24 s.
+func TestSlowPeerWithOtherHeadsGetsFewTimeSlices(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	receiver, writer := network.addNode("receiver", false), newBacklogWriter(t, "writer", 3000, 4000)
+	for index, bytesPerStep := range []int{200, 5000} {
+		peer := network.addGateway(fmt.Sprint("peer-", index), writer)
+		peer.write(peer.name, 1)
+		link := network.connect(receiver, peer)
+		link.bytesPerStep, link.reportsPartialFrames = bytesPerStep, true
+	}
+	network.runUntil(backoff.ConvergenceTime*5/6, "the backlog arrives", func() bool { return receiver.hasKey("peer-0/0") && receiver.hasKey("peer-1/0") })
 }
