@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A revision and capabilities instead of bridges](protocol-revisions.md)
 - [Finding and scheduling what a peer lacks](sync-protocol.md)
 - [One rule for gaps and senders](gaps.md)
+- [One rule for leaving a slow sender](sender-choice.md)
 - [Catch-up speed](catch-up-speed.md)
 - [Work that short connections repeat](short-connections.md)
 - [Stalls on ordinary links](link-stalls.md)
