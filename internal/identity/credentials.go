@@ -56,9 +56,9 @@ func readCredentials(path string) (*Credentials, error) {
 // the data directory has another copy. It returns nil if the enrolment or the CA is damaged.
 func recoverEnrolment(key ed25519.PrivateKey, data []byte) *Credentials {
 	// A damaged line break must not hide the block that follows it.
-	blocks := decodePEM(bytes.ReplaceAll(data, []byte("-----BEGIN"), []byte("\n-----BEGIN")), pemCertificate)
+	blocks := DecodePEM(bytes.ReplaceAll(data, []byte("-----BEGIN"), []byte("\n-----BEGIN")), pemCertificate)
 	for _, block := range blocks {
-		if credentials, err := parseCredentials(key, encodePEM(pemCertificate, block, blocks[len(blocks)-1])); err == nil {
+		if credentials, err := parseCredentials(key, EncodePEM(pemCertificate, block, blocks[len(blocks)-1])); err == nil {
 			return credentials
 		}
 	}

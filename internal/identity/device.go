@@ -129,7 +129,7 @@ func (c *Credentials) IssueRenewal(device *Device, now time.Time) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return encodePEM(pemCertificate, renewal, enrolment.Raw, relay.Raw), nil
+	return EncodePEM(pemCertificate, renewal, enrolment.Raw, relay.Raw), nil
 }
 
 // ErrOtherEnrolment reports a valid renewal of other credentials.
@@ -138,7 +138,7 @@ var ErrOtherEnrolment = errors.New("belongs to another enrolment")
 // EncodeRenewal returns the renewal in use as IssueRenewal does, or nil if there is none.
 func (c *Credentials) EncodeRenewal() []byte {
 	if chain := c.self.Load().chain; len(chain) > 1 {
-		return encodePEM(pemCertificate, getRawCertificates(chain)...)
+		return EncodePEM(pemCertificate, getRawCertificates(chain)...)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func TestCredentialsLoadWithADamagedRenewal(t *testing.T) {
 	data, err := tablet.Encode()
 	requireNoError(t, err)
 	for index, raw := range append(getRawCertificates(getChain(tablet)), tablet.authority.Raw) {
-		block := encodePEM(pemCertificate, raw)
+		block := EncodePEM(pemCertificate, raw)
 		isRequired := index%2 == 1 // The enrolment and the CA.
 		offsets := []int{3, 28, len(block) - 5}
 		if !isRequired {

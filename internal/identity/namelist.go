@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -28,22 +30,33 @@ const (
 )
 
 func (f *Fleet) containsName(listFile, name string) (bool, error) {
+	names, err := f.readNames(listFile)
+	return names[name], err
+}
+
+func (f *Fleet) readNames(listFile string) (map[string]bool, error) {
 	data, err := os.ReadFile(filepath.Join(f.directory, listFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+		return nil, err
 	}
 	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // Its decoders replace invalid input.
 	// Earlier releases appended UTF-8 lines to a UTF-16 list.
-	return containsLine(decoded, name) || !bytes.Equal(decoded, data) && containsLine(data, name), nil
+	if !bytes.Equal(decoded, data) {
+		decoded = slices.Concat(decoded, []byte("\n"), data)
+	}
+	names := map[string]bool{}
+	for line := range strings.Lines(strings.ReplaceAll(string(decoded), "\r", "\n")) {
+		names[strings.TrimSpace(line)] = true
+	}
+	return names, nil
 }
 
-func containsLine(text []byte, name string) bool {
-	for line := range strings.Lines(strings.ReplaceAll(string(text), "\r", "\n")) {
-		if strings.TrimSpace(line) == name {
-			return true
-		}
-	}
-	return false
+// ListActive returns the sorted names that are enrolled and not revoked.
+func (f *Fleet) ListActive() ([]string, error) {
+	enrolled, enrolledError := f.readNames(enrolledFile)
+	revoked, revokedError := f.readNames(revokedFile)
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(enrolled)), func(name string) bool { return revoked[name] || ValidateName(name) != nil })
+	return names, errors.Join(enrolledError, revokedError)
 }
 
 // appendName adds a line in the list's encoding. It uses one append and never moves a byte, so concurrent appends need no lock.

@@ -23,8 +23,8 @@ const (
 	maxKeyFileBytes = 64 << 10
 )
 
-// decodePEM returns the contents of all blocks of blockType, in order.
-func decodePEM(data []byte, blockType string) [][]byte {
+// DecodePEM returns the contents of all blocks of blockType, in order.
+func DecodePEM(data []byte, blockType string) [][]byte {
 	var contents [][]byte
 	rest := normalizeLines(data)
 	for {
@@ -47,7 +47,8 @@ func normalizeLines(data []byte) (normalized []byte) {
 	return normalized
 }
 
-func encodePEM(blockType string, contents ...[]byte) []byte {
+// EncodePEM returns a block of blockType for each of contents.
+func EncodePEM(blockType string, contents ...[]byte) []byte {
 	var data []byte
 	for _, content := range contents {
 		data = append(data, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})...)
@@ -60,7 +61,7 @@ func encodeKeyFile(key ed25519.PrivateKey, certificates ...[]byte) ([]byte, erro
 	if err != nil {
 		return nil, fmt.Errorf("encode private key: %w", err)
 	}
-	return append(encodePEM(pemPrivateKey, der), encodePEM(pemCertificate, certificates...)...), nil
+	return append(EncodePEM(pemPrivateKey, der), EncodePEM(pemCertificate, certificates...)...), nil
 }
 
 // readKeyFile reads one Ed25519 key and at least one certificate. The first
@@ -88,7 +89,7 @@ func readPrivateKey(path string) (ed25519.PrivateKey, []byte, error) {
 	if len(data) > maxKeyFileBytes {
 		return nil, nil, fmt.Errorf("file is larger than %d bytes", maxKeyFileBytes)
 	}
-	keys := decodePEM(data, pemPrivateKey)
+	keys := DecodePEM(data, pemPrivateKey)
 	if len(keys) == 0 && bytes.Contains(data, []byte("BEGIN "+pemPrivateKey)) {
 		return nil, nil, errors.New("the PEM private key is truncated, or its line breaks or characters were altered; copy the file again")
 	}
@@ -117,7 +118,7 @@ func parseChain(key ed25519.PrivateKey, data []byte) ([]*x509.Certificate, error
 
 // parseCertificates returns the certificates in PEM data, at least one.
 func parseCertificates(data []byte) ([]*x509.Certificate, error) {
-	certificates, err := x509.ParseCertificates(bytes.Join(decodePEM(data, pemCertificate), nil))
+	certificates, err := x509.ParseCertificates(bytes.Join(DecodePEM(data, pemCertificate), nil))
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package identity
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -55,8 +54,8 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 		return Revocation{}, fmt.Errorf("revocation has an invalid length of %d bytes", len(raw))
 	}
 	body, signature := raw[:bodyLength], raw[bodyLength:]
-	if c.authority.CheckSignature(x509.PureEd25519, slices.Concat([]byte(revocationContext), body), signature) != nil {
-		return Revocation{}, fmt.Errorf("revocation is %w", ErrForeignFleet)
+	if err := c.VerifyAuthoritySignature(slices.Concat([]byte(revocationContext), body), signature); err != nil {
+		return Revocation{}, fmt.Errorf("revocation is %w", err)
 	}
 	return Revocation{
 		Name: string(body[revocationHeaderBytes:]),
@@ -162,7 +161,7 @@ func ReadRevokedName(raw []byte) (string, bool) {
 }
 
 // SplitRevocations returns the unverified binary forms in PEM data.
-func SplitRevocations(data []byte) [][]byte { return decodePEM(data, pemRevocation) }
+func SplitRevocations(data []byte) [][]byte { return DecodePEM(data, pemRevocation) }
 
 // DecodeRevocations verifies every revocation in PEM data. It returns the
 // valid ones, and an error if there is an invalid one or none at all.
@@ -187,7 +186,7 @@ func (c *Credentials) DecodeRevocations(data []byte) ([]Revocation, error) {
 func EncodeRevocations(revocations ...Revocation) []byte {
 	var data []byte
 	for _, revocation := range revocations {
-		data = append(data, encodePEM(pemRevocation, revocation.Raw)...)
+		data = append(data, EncodePEM(pemRevocation, revocation.Raw)...)
 	}
 	return data
 }

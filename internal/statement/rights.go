@@ -1,0 +1,115 @@
+package statement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Device is the identity that a certificate proves.
+type Device struct {
+	Name    string
+	IsRelay bool
+}
+
+// Rights is what a device may do with one dataset.
+type Rights struct {
+	// Access applies once the device is no longer leaving.
+	Access Access
+	// LeavingSerial, unless it is 0, says that the device has lost AccessWrite, and has not reported that a relay has its writes.
+	LeavingSerial uint64
+}
+
+// IsLeaving reports whether the device must stop writing, and may still upload.
+func (r Rights) IsLeaving() bool { return r.LeavingSerial != 0 }
+
+// MayConnect reports whether anything of the dataset may be sent to the device.
+func (r Rights) MayConnect() bool { return r.Access != AccessNone || r.IsLeaving() }
+
+// MayUpload reports whether blocks may be taken from the device.
+func (r Rights) MayUpload() bool { return r.Access == AccessWrite || r.IsLeaving() }
+
+// GetRights returns the rights of device in dataset.
+func (s *Set) GetRights(device Device, dataset string) Rights {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.getRights(device, dataset)
+}
+
+func (s *Set) getRights(device Device, dataset string) (rights Rights) {
+	descriptor := s.descriptors[dataset]
+	switch {
+	case descriptor == nil && dataset == DefaultDataset, descriptor != nil && device.IsRelay && descriptor.HasRelay(device.Name):
+		return Rights{Access: AccessWrite}
+	case descriptor == nil:
+		return Rights{}
+	}
+	grant := s.get(GrantKey(device.Name))
+	entry, _ := grant.GetEntry(dataset)
+	rights = Rights{entry.Access, entry.LeavingSerial}
+	if device.IsRelay {
+		all, _ := grant.GetEntry(AllDatasets)
+		rights = Rights{cmp.Or(rights.Access, all.Access), max(rights.LeavingSerial, all.LeavingSerial)}
+		for _, former := range descriptor.FormerRelays {
+			if former.Name == device.Name {
+				rights.LeavingSerial = max(rights.LeavingSerial, former.LeavingSerial)
+			}
+		}
+	}
+	if left, _ := s.get(DepartureKey(device.Name)).GetEntry(dataset); rights.Access == AccessWrite || left.LeavingSerial >= rights.LeavingSerial {
+		rights.LeavingSerial = 0
+	}
+	return rights
+}
+
+// IsExcluded reports whether s proves that the device name has no rights in dataset. A device that s does not mention may have some.
+func (s *Set) IsExcluded(name, dataset string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	descriptor := s.descriptors[dataset]
+	if descriptor == nil {
+		return false
+	}
+	isKnown := s.get(GrantKey(name)) != nil || slices.ContainsFunc(descriptor.FormerRelays, func(former FormerRelay) bool { return former.Name == name })
+	return isKnown && !s.getRights(Device{name, true}, dataset).MayConnect()
+}
+
+// ListDatasets returns the datasets to which device may connect, in priority order: that of its grant, then the default one, then by name.
+func (s *Set) ListDatasets(device Device) (names []string) {
+	var candidates []string
+	if grant := s.Get(GrantKey(device.Name)); grant != nil {
+		for _, entry := range grant.Entries {
+			candidates = append(candidates, entry.Dataset)
+		}
+	}
+	if candidates = append(candidates, DefaultDataset); device.IsRelay {
+		candidates = append(candidates, s.ListDescribed()...)
+	}
+	isListed := map[string]bool{}
+	for _, name := range candidates {
+		if !isListed[name] && s.GetRights(device, name).MayConnect() {
+			names, isListed[name] = append(names, name), true
+		}
+	}
+	return names
+}
+
+// ListRelevantKeys returns the keys that determine the rights of the tablet name, and those of the former relays of its datasets.
+func (s *Set) ListRelevantKeys(name string) []Key {
+	keys, datasets := []Key{GrantKey(name), DepartureKey(name)}, []string{DefaultDataset}
+	if grant := s.Get(GrantKey(name)); grant != nil {
+		for _, entry := range grant.Entries {
+			if entry.Dataset != DefaultDataset {
+				datasets = append(datasets, entry.Dataset)
+			}
+		}
+	}
+	for _, dataset := range datasets {
+		if descriptor := s.GetDescriptor(dataset); descriptor != nil {
+			for _, former := range descriptor.FormerRelays {
+				keys = append(keys, GrantKey(former.Name), DepartureKey(former.Name))
+			}
+		}
+		keys = append(keys, DescriptorKey(dataset))
+	}
+	return keys
+}
