@@ -16,11 +16,13 @@ var (
 	ErrNotReady = errors.New("node is not ready")
 	// ErrInvalid is an argument that can never be accepted.
 	ErrInvalid = errors.New("invalid argument")
+	// ErrForbidden is a call that the API token, or the device's grant, does not permit.
+	ErrForbidden = errors.New("forbidden")
 	// ErrTooLarge is a key, value, batch or result past its limit.
 	ErrTooLarge = block.ErrTooLarge
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
 	ErrConditionFailed = store.ErrConditionFailed
-	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a snapshot or a restore has voided.
+	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a restore or a purge has voided, or for a feed a snapshot.
 	// A watch also gets it if a purge lets an edit win that is older than the purged tombstone.
 	ErrCursorExpired = errors.New("cursor has expired")
 	// ErrStorage is a failed disk write or fsync. Everything acknowledged earlier is intact.
