@@ -9,22 +9,74 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/revocation"
+	"github.com/norvane/dagkv/internal/statement"
+	"github.com/norvane/dagkv/internal/statement/storage"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/archive"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // Backup writes a consistent copy of the replica as a tar archive, while reads
 // and writes go on. It has every write that returned before the call, the revocations, and no secrets.
 // It fails with ErrDamaged, before any output, while the node has damage that it has not repaired.
+//
+// On the Node that Open has returned it also has the statements and all other datasets, each consistent by itself.
+// Beside other datasets, it leaves out one that is still joining, and so has served nothing.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
-	var backup *store.Backup
-	if err := n.useData(ctx, func() (err error) {
+	nodes, err := n.listCoveredNodes()
+	if err != nil {
+		return err
+	}
+	if len(nodes) > 1 {
+		nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.getRun().replica.State() == syncer.StateJoining })
+	}
+	if len(nodes) == 0 {
+		return fmt.Errorf("%w: no dataset has caught up with its peers", ErrNotReady)
+	}
+	links := n.directory.Root.GetChild(layout.BackupDirectoryName)
+	first := archive.NewBackup(n.directory.Root, links)
+	var others []archive.Dataset
+	defer func() {
+		for _, started := range append(others, archive.Dataset{Backup: first}) {
+			// Windows may refuse to remove a link of an open file. The archive is complete nonetheless.
+			if err := started.Backup.Close(); err != nil {
+				n.logger.Warn("the links of a backup stay until the next start", "error", err)
+			}
+		}
+	}()
+	for _, node := range nodes {
+		switch backup, err := node.startBackup(ctx); {
+		case err != nil:
+			return n.nameDataset(node, err)
+		case node == n:
+			first = backup
+		default:
+			others = append(others, archive.Dataset{Name: node.name, Backup: backup})
+		}
+	}
+	// A fleet that is restored as a whole has no peer left to learn them from.
+	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
+		err = first.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...))
+	}
+	if statements := n.statements.Set.List(); len(statements) > 0 && n == n.root && err == nil {
+		err = first.Attach(storage.BackupFileName, statement.EncodePEM(statements...))
+	}
+	if err != nil {
+		return err
+	}
+	return first.WriteArchive(cancellableWriter{ctx, n.closing, output}, others...)
+}
+
+func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error) {
+	err = n.useData(ctx, func() (err error) {
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()
 		// The backup omits the retired stores.
@@ -34,22 +86,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		_ = n.replica.SaveDevices() // A disk that refuses this must still give its backup, with rows that are a few seconds older.
 		backup, err = n.store.StartCheckedBackup(ctx)
 		return err
-	}); err != nil {
-		return err
-	}
-	var err error
-	// A fleet that is restored as a whole has no peer left to learn them from.
-	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
-		err = backup.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...))
-	}
-	if err == nil {
-		err = backup.WriteArchive(cancellableWriter{ctx, n.closing, output})
-	}
-	// Windows may refuse to remove a link of an open file. The archive is complete nonetheless.
-	if closeError := backup.Close(); closeError != nil {
-		n.logger.Warn("the links of a backup stay until the next start", "error", closeError)
-	}
-	return err
+	})
+	return backup, err
 }
 
 type cancellableWriter struct {
@@ -59,7 +97,7 @@ type cancellableWriter struct {
 
 func (w cancellableWriter) Write(data []byte) (int, error) {
 	if w.closing.Err() != nil {
-		return 0, ErrClosed
+		return 0, context.Cause(w.closing)
 	}
 	if err := w.ctx.Err(); err != nil {
 		return 0, err

@@ -4,29 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
-	"github.com/norvane/dagkv/internal/control"
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/overlay"
-	"github.com/norvane/dagkv/internal/revocation"
-	"github.com/norvane/dagkv/internal/store"
 )
 
 // Revocation names a device that the fleet CA has revoked.
 type Revocation struct {
 	Name string    `json:"name"`
 	Time time.Time `json:"time"`
-}
-
-func (n *Node) openRevocations(replicaStore *store.Store) (err error) {
-	n.revocations, err = revocation.Open(revocation.Config{
-		Credentials: n.credentials, FS: replicaStore.WrapFS(fileutil.Disk), Logger: n.logger,
-		ControlDirectory: filepath.Join(n.options.DataDirectory, control.DirectoryName),
-		InboxDirectories: append([]string{n.directories.network}, n.directories.replacedNetwork...),
-	})
-	return err
 }
 
 // AddRevocation takes one or more PEM revocations that the fleet CA signed. It
@@ -48,7 +34,7 @@ func (n *Node) SpreadRevocation(ctx context.Context, data []byte) (isConfirmed b
 }
 
 func (n *Node) saveRevocation(data []byte) error {
-	return n.useNode(func() error {
+	return n.root.useNode(func() error {
 		err := n.overlay.AddRevocation(data)
 		if errors.Is(err, overlay.ErrInvalidRevocation) {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)

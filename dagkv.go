@@ -5,7 +5,8 @@
 // with its peers in the background. Its visible state is always the merge of a
 // gap-free history, and a broken transfer resumes, from any peer, where it stopped.
 //
-// Init creates a dataset once, on the fleet's first node. Open runs a replica.
+// Init creates a dataset once, on the fleet's first node. Open runs a replica of it,
+// and one of each further dataset that the device is granted; see Node.Dataset.
 package dagkv
 
 import (
@@ -14,20 +15,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/norvane/dagkv/internal/apitoken"
-	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
-	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/watermark"
@@ -36,36 +33,40 @@ import (
 // relayCacheBytes sizes each cache of a relay, which serves hundreds of subscribers from it.
 const relayCacheBytes = 32 << 20
 
-// Node is one replica. Its methods are safe for concurrent use.
+// Node is one replica of one dataset. Its methods are safe for concurrent use.
 type Node struct {
+	*host
+	// name is that of the dataset.
+	name string
 	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.
 	*replicaRun
-	// runMutex also guards syncMode, which each run inherits.
-	runMutex sync.Mutex
-	syncMode SyncMode
+	// runMutex also guards the limits of downloads, which each run inherits.
+	runMutex                                   sync.Mutex
+	isLeaving, needsDownload, isDownloadPaused bool
+	// writeGate guards isWritable, and is held for reading by each local write.
+	writeGate  sync.RWMutex
+	isWritable bool
 	// watermark belongs to the current run.
 	watermark *watermark.Tracker
 	// endedSessions passes the last status of a session to a rebuild that is waiting for a peer.
 	endedSessions chan syncer.PeerStatus
 
-	options     Options
-	credentials *identity.Credentials
-	logger      *slog.Logger
-	overlay     *overlay.Overlay
-	// startedOverlay is overlay for the replica, which runs before the network starts.
-	startedOverlay atomic.Pointer[overlay.Overlay]
+	options Options
+	logger  *slog.Logger
+	// mesh is nil while the dataset may not connect. Only heldNode.SetMode uses isUnlisted.
+	mesh       atomic.Pointer[overlay.Mesh]
+	isUnlisted bool
+	// hasStatus tells the replica, which runs before the network starts, that it may call Status.
+	hasStatus atomic.Bool
 	// links maps the name of each connected peer to its *overlay.Link.
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.
 	departedPeers *lru.Cache[string, departedPeer]
 	estimator     progress.Estimator
 	healthTimers  healthTimers
-	readBudget    *readBudget
 	patchQueue    patchQueue
 	patchWriters  *patchWriters
 	directories   subdirectories
-	revocations   *revocation.Store
-	tokens        *apitoken.Store
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -73,12 +74,13 @@ type Node struct {
 	startClose context.CancelCauseFunc
 	storeGate  sync.RWMutex
 	tasks      sync.WaitGroup
-	closeOnce  func() error
+	// isStoreClosed is guarded by storeGate.
+	isStoreClosed bool
 }
 
 // Init creates a new dataset in dataDirectory. Run it on the fleet's first node
 // only: every other node starts from an empty directory and joins.
-func Init(dataDirectory, credentialsFile string) (err error) {
+func Init(dataDirectory, credentialsFile string) error {
 	if dataDirectory == "" || credentialsFile == "" {
 		return fmt.Errorf("%w: the data directory and the credentials file are required", ErrInvalid)
 	}
@@ -89,18 +91,26 @@ func Init(dataDirectory, credentialsFile string) (err error) {
 	if err := checkNewDirectory(dataDirectory, credentialsFile); err != nil {
 		return err
 	}
-	replicaStore, err := store.Open(store.Options{Directory: dataDirectory})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, replicaStore.Close()) }()
-	if view := replicaStore.View(); view.End+view.StagedCount > 0 {
+	_, isNew, err := initStore(dataDirectory, credentials.Name)
+	if err == nil && !isNew {
 		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
 	}
-	if err := watermark.NewTracker(dataDirectory, credentials.Name).Record(0); err != nil {
-		return err
+	return err
+}
+
+// initStore writes a genesis block, unless the store in directory has a block. It returns the store's genesis.
+func initStore(directory, author string) (genesis BlockID, isNew bool, err error) {
+	replicaStore, err := store.Open(store.Options{Directory: directory})
+	if err != nil {
+		return "", false, err
 	}
-	return syncer.CreateDataset(replicaStore, credentials.Name, time.Now())
+	defer func() { err = errors.Join(err, replicaStore.Close()) }()
+	if view := replicaStore.View(); view.End+view.StagedCount == 0 {
+		if err, isNew = watermark.NewTracker(directory, author).Record(0), true; err == nil {
+			err = syncer.CreateDataset(replicaStore, author, time.Now())
+		}
+	}
+	return BlockID(replicaStore.View().Genesis.String()), isNew, err
 }
 
 // Open runs the replica in options.DataDirectory. An empty or restored directory
@@ -117,50 +127,65 @@ func Open(options Options) (*Node, error) {
 	if err := validateSyncMode(options.SyncMode, credentials.Role); err != nil {
 		return nil, err
 	}
-	if err := claimSubdirectories(options.DataDirectory); err != nil {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.ForceReady {
+		options.Logger.Warn("force-ready is set, so a restored or wiped directory serves old data; omit it at the next start")
+	}
+	h := newHost(options, credentials)
+	if err := h.resumeErasure(); err != nil {
 		return nil, err
 	}
-	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
-	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
-	n.syncMode, n.patchWriters = options.SyncMode, newPatchWriters()
-	n.tokens = apitoken.NewStore(fileutil.Disk, filepath.Join(options.DataDirectory, control.DirectoryName))
+	if err := h.root.openReplica(); err != nil {
+		return nil, err
+	}
+	if err := h.start(); err != nil {
+		return nil, errors.Join(err, h.root.Close())
+	}
+	return h.root, nil
+}
+
+// newNode returns a node that has no replica yet. It closes when parent ends.
+func (h *host) newNode(parent context.Context, name string, options Options) *Node {
+	n := &Node{host: h, name: name, options: options, logger: options.Logger, endedSessions: make(chan syncer.PeerStatus), patchWriters: newPatchWriters()}
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
-	if n.logger == nil {
-		n.logger = slog.New(slog.DiscardHandler)
+	n.closing, n.startClose = context.WithCancelCause(parent)
+	return n
+}
+
+// openReplica opens the store, and starts a run on it.
+func (n *Node) openReplica() error {
+	if err := claimSubdirectories(n.options.DataDirectory); err != nil {
+		return err
 	}
-	if options.ForceReady {
-		n.logger.Warn("force-ready is set, so a restored or wiped directory serves old data; omit it at the next start")
-	}
-	storeOptions := store.Options{Directory: options.DataDirectory, Author: credentials.Name, Logger: n.logger}
-	if credentials.Role == identity.RoleRelay {
+	storeOptions := store.Options{Directory: n.options.DataDirectory, Author: n.credentials.Name, Logger: n.logger}
+	if n.isRelay() {
 		storeOptions.CacheBytes, storeOptions.LiveCacheBytes = relayCacheBytes, relayCacheBytes
 		storeOptions.IsRelay = true
 	}
 	replicaStore, err := store.Open(storeOptions)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err == nil {
-		err = n.openRevocations(replicaStore)
+	if n.directories, err = openSubdirectories(replicaStore, n.isRelay() && n == n.root); err == nil && n.statements == nil {
+		err = n.openRecords(replicaStore, n.directories, n.logger)
+	}
+	if err == nil {
+		err = fileutil.MakeDirectory(fileutil.Disk, n.directories.network)
 	}
 	if err != nil {
-		return nil, errors.Join(err, replicaStore.Close())
+		return errors.Join(err, replicaStore.Close())
 	}
-	n.watermark = watermark.NewTrackerAt(n.directories.watermark, credentials.Name)
-	n.closing, n.startClose = context.WithCancelCause(context.Background())
-	n.closeOnce = sync.OnceValue(n.close)
+	n.watermark = watermark.NewTrackerAt(n.directories.watermark, n.credentials.Name)
 	// Rebuild passes the directory's lock on only if it succeeds.
 	if err = n.startFirstRun(replicaStore); err != nil && replicaStore.HasDamagedIndex() {
 		err = replicaStore.Rebuild(n.closing, n.startFirstRun)
 	}
 	if err != nil {
-		return nil, errors.Join(err, replicaStore.Close())
+		return errors.Join(err, replicaStore.Close())
 	}
-	if err := n.startNetwork(options); err != nil {
-		return nil, errors.Join(err, n.Close())
-	}
+	n.setRunning(n, true)
 	n.tasks.Go(n.runRebuilds)
-	return n, nil
+	return nil
 }
 
 func (n *Node) startFirstRun(replicaStore *store.Store) error {
@@ -175,20 +200,45 @@ func (n *Node) startFirstRun(replicaStore *store.Store) error {
 }
 
 // Close disconnects the peers and releases the data directory. Calls in progress end with ErrClosed.
-func (n *Node) Close() error { return n.closeOnce() }
-
-func (n *Node) close() (err error) {
-	n.startClose(ErrClosed)
-	fileutil.SetSyncStalled(n.options.DataDirectory, false)
-	if n.overlay != nil {
-		err = n.overlay.Close()
+// It closes all datasets, and has no effect on a Node that Dataset has returned for another one than the default.
+func (n *Node) Close() error {
+	if n != n.root {
+		return nil
 	}
-	n.tasks.Wait()
-	n.tokens.Close()
-	n.stopRun(n.getRun(), ErrClosed)
+	return n.closeOnce()
+}
+
+// stopReplica returns once nothing uses the store. Calls then fail with cause. It is idempotent.
+func (n *Node) stopReplica(cause error) {
+	n.setRunning(n, false)
+	n.disconnect()
+	// A rebuild in progress may start one more run.
+	for isStopped := false; !isStopped; {
+		run := n.getRun()
+		run.cancel(cause)
+		stopped := make(chan struct{})
+		go func() {
+			n.tasks.Wait()
+			close(stopped)
+		}()
+		select {
+		case <-stopped:
+			isStopped = true
+		case <-run.replaced:
+		}
+	}
+	n.stopRun(n.getRun(), cause)
+}
+
+// closeStore follows stopReplica. It is idempotent.
+func (n *Node) closeStore() error {
 	n.storeGate.Lock()
 	defer n.storeGate.Unlock()
-	return errors.Join(err, n.store.Close())
+	if n.isStoreClosed {
+		return nil
+	}
+	n.isStoreClosed = true
+	return n.store.Close()
 }
 
 // WaitUntilReady returns once the node serves data.
@@ -209,7 +259,7 @@ func (n *Node) useNode(use func() error) error {
 	n.storeGate.RLock()
 	defer n.storeGate.RUnlock()
 	if n.closing.Err() != nil {
-		return ErrClosed
+		return context.Cause(n.closing)
 	}
 	return use()
 }

@@ -40,6 +40,8 @@ var (
 	ErrBusy = errors.New("node is busy")
 	// ErrStaleTicket is an ErrBusy for an HTTP write that would supersede a version newer than its Ticket, and is not saved.
 	ErrStaleTicket = fmt.Errorf("%w: the ticket is stale", ErrBusy)
+	// ErrUnknownDataset is a dataset that this device does not hold, or has left.
+	ErrUnknownDataset = errors.New("unknown dataset")
 	// ErrClosed is a call on a closed node.
 	ErrClosed = errors.New("node is closed")
 	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data, or Open on one that holds another program's.

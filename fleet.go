@@ -1,6 +1,9 @@
 package dagkv
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,8 +45,8 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 	if n.credentials.Role != identity.RoleRelay {
 		return nil, ErrNotRelay
 	}
-	if n.closing.Err() != nil {
-		return nil, ErrClosed
+	if cause := cmp.Or(context.Cause(n.closing), context.Cause(n.getRun().running)); cause != nil && !errors.Is(cause, errRebuilding) {
+		return nil, cause
 	}
 	now := time.Now()
 	records := n.getRun().replica.ListFleet(now)
@@ -96,7 +99,7 @@ func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) readiness.OwnHealth {
 	var lastUnblockedTime time.Time
 	return func(now time.Time) (own readiness.OwnHealth) {
-		if n.startedOverlay.Load() == nil {
+		if !n.hasStatus.Load() {
 			// Status is not available yet, and a short first connection must not erase the loss from the fleet view.
 			if replicaStore.GetLoss().LostCount > 0 {
 				own.Health = string(HealthLostWrites)

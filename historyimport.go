@@ -34,7 +34,7 @@ func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) 
 	defer im.dots.Close()
 	err := im.importFile(ctx, input)
 	if im.savedCount > 0 {
-		err = errors.Join(err, n.useStore(func() error { return n.store.JoinDotlessHeads() }))
+		err = errors.Join(err, n.useStoreToWrite(func() error { return n.store.JoinDotlessHeads() }))
 	}
 	if errors.Is(err, codec.ErrMalformed) && !errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrForeignDataset) {
 		err = fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -222,7 +222,7 @@ func (im *historyImporter) saveBlocks(ctx context.Context) error {
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return err
 	}
-	return im.node.useStore(func() error {
+	return im.node.useStoreToWrite(func() error {
 		if len(im.node.store.View().Heads) > maxImportedHeads {
 			return fmt.Errorf("%w: the import has left over %d heads; each write joins up to %d of them, and the import can then be repeated", ErrTooLarge, maxImportedHeads, block.MaxParents)
 		}

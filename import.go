@@ -34,7 +34,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	if batchSize > MaxBatchOperations {
 		return 0, fmt.Errorf("%w: batch size %d exceeds %d", ErrTooLarge, batchSize, MaxBatchOperations)
 	}
-	if err := n.useData(ctx, func() error { return nil }); err != nil {
+	if err := n.useData(ctx, func() error { return n.useWriteAccess(func() error { return nil }) }); err != nil {
 		return 0, err
 	}
 	im := &importer{node: n, batchSize: batchSize, raceGuard: n.newRaceGuard(ctx)}

@@ -2,7 +2,6 @@ package dagkv
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,44 +10,15 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/syncer"
-	"github.com/norvane/dagkv/internal/transport"
 )
 
-func (n *Node) startNetwork(options Options) (err error) {
-	n.overlay, err = overlay.Start(overlay.Config{
-		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
-		StateDirectory: n.directories.network, Revocations: n.revocations,
-		StateFS:       n.getRun().store.WrapFS(fileutil.Disk),
-		ListenAddress: options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
-		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
-		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,
-		TrustedRoots: options.TrustedRoots,
-		RecordOutdated: func(peer *identity.Device) {
-			n.getRun().replica.RecordOutdatedDevice(time.Now(), peer.Name, peer.Role == identity.RoleRelay)
-		},
-		Serve: n.serveLink, IsPaused: options.SyncMode == SyncOff,
-	})
-	if errors.Is(err, transport.ErrInvalidRoute) {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	} else if err != nil {
-		return err
-	}
-	n.startedOverlay.Store(n.overlay)
-	// A later run waits its full time for the peers to reconnect.
-	run := n.getRun()
-	n.tasks.Go(func() {
-		if run.waitFor(context.Background(), n.overlay.SeedsTried()) == nil {
-			run.replica.SetSeedsTried()
-		}
-	})
-	n.waitForRollbackCheck()
-	return nil
-}
-
+// isRevoked also holds for another device that is known to have no access to the dataset, so that no recovery waits for it.
 func (n *Node) isRevoked(name string) bool {
 	_, isRevoked := n.revocations.Set.Get(name)
-	return isRevoked
+	return isRevoked || name != n.credentials.Name && n.statements.Set.IsExcluded(name, n.name)
 }
+
+func (n *Node) hasSeeds() bool { return len(n.options.Peers) > 0 || n.name != DefaultDataset }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	run := n.getRun()
@@ -63,7 +33,10 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	defer cancel()
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
-	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, IsUnsolicited: !link.IsOutbound() && len(n.options.Peers) > 0}
+	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, IsUnsolicited: !link.IsOutbound() && n.hasSeeds(), IsReadOnly: link.IsReadOnly()}
+	if descriptor := n.statements.Set.GetDescriptor(n.name); descriptor != nil {
+		peer.Genesis = descriptor.GetGenesisID()
+	}
 	last, err := run.replica.Serve(ctx, peer, link)
 	if last.HasAnnounced {
 		status := describePeer(last, link)

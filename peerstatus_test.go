@@ -16,6 +16,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/revocation"
+	"github.com/norvane/dagkv/internal/statement/storage"
 )
 
 func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
@@ -26,8 +27,12 @@ func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
 	revocations, err := revocation.Open(revocation.Config{Credentials: credentials, FS: vfs.NewMem(), ControlDirectory: "control", InboxDirectories: []string{"/"}})
 	requireNoError(t, err)
 	received := make(chan error, 1)
-	silent, err := overlay.Start(overlay.Config{
-		Credentials: credentials, Revocations: revocations, StateDirectory: t.TempDir(), Seeds: []string{relay.Address()}, DisableDiscovery: true,
+	silent, err := overlay.Open(overlay.Config{
+		Credentials: credentials, Revocations: revocations, Statements: new(storage.Store), StateDirectory: t.TempDir(), Seeds: []string{relay.Address()}, DisableDiscovery: true,
+	})
+	requireNoError(t, err)
+	silent.AddMesh(overlay.MeshConfig{
+		Dataset: dagkv.DefaultDataset,
 		Serve: func(ctx context.Context, link *overlay.Link) error {
 			_, err := link.Receive()
 			select {
@@ -38,7 +43,6 @@ func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
 			return err
 		},
 	})
-	requireNoError(t, err)
 	err = <-received
 	status := relay.Status()
 	requireNoError(t, errors.Join(err, silent.Close()))

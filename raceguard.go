@@ -61,7 +61,7 @@ func (n *Node) writeToStore(ctx context.Context, guard *store.RaceGuard, writes 
 	for _, write := range writes {
 		write.RaceGuard = guard
 	}
-	err := n.store.Write(writes...)
+	err := n.useWriteAccess(func() error { return n.store.Write(writes...) })
 	if !errors.Is(err, store.ErrNewerVersion) {
 		return err
 	}

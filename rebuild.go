@@ -63,7 +63,7 @@ func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
 	}
 	for !run.replica.CanRebuild() {
 		select {
-		case <-n.closing.Done():
+		case <-run.running.Done():
 			return false
 		case <-time.After(peerPollInterval):
 		case peer := <-n.endedSessions: // The damage may end each session right after its first announcement.

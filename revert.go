@@ -357,7 +357,7 @@ func (r *reverter) revertBatch(ctx context.Context) (results []RevertResult, err
 			if err := r.checkCanceled(); err != nil {
 				return err
 			}
-			return r.node.store.Write(write)
+			return r.node.useWriteAccess(func() error { return r.node.store.Write(write) })
 		}); err != nil {
 			return nil, err
 		}

@@ -29,9 +29,9 @@ func getRollbackCheckTimeout(total, announced byteCounts) time.Duration {
 	return unconnectedCheckTimeout
 }
 
-func (n *Node) waitForRollbackCheck() {
+func (n *Node) waitForRollbackCheck(mesh *overlay.Mesh) {
 	replica := n.getRun().replica
-	for start := time.Now(); replica.State() == syncer.StateReady && !replica.HasCheckedPeers(); time.Sleep(time.Millisecond) {
+	for start := time.Now(); replica.State() == syncer.StateReady && !replica.HasCheckedPeers(); {
 		// In this order, bytes that arrive meanwhile can only lengthen the timeout.
 		var announced, total byteCounts
 		for _, peer := range replica.Status(0).Peers {
@@ -42,7 +42,11 @@ func (n *Node) waitForRollbackCheck() {
 			}
 		}
 		total.received, total.sent = n.overlay.ByteCounts()
-		if time.Since(start) >= getRollbackCheckTimeout(total, announced) {
+		if n.name != DefaultDataset { // Its handshakes count for the default dataset.
+			received, sent := mesh.ByteCounts()
+			total = byteCounts{total.received + received, total.sent + sent}
+		}
+		if elapsed := time.Since(start); elapsed >= getRollbackCheckTimeout(total, announced) || !n.sleep(time.Millisecond+elapsed/32) {
 			return
 		}
 	}

@@ -25,7 +25,7 @@ type replicaRun struct {
 	replica *syncer.Replica
 	// earlierCounters are the totals of the runs before this one.
 	earlierCounters Counters
-	// running ends with the cause ErrClosed or errRebuilding. replaced is closed once the next run has started.
+	// running ends with the cause ErrClosed, ErrUnknownDataset or errRebuilding. replaced is closed once the next run has started.
 	running  context.Context
 	cancel   context.CancelCauseFunc
 	replaced chan struct{}
@@ -47,7 +47,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if retentionBytes == 0 && !isRelay {
 		retentionBytes = syncer.DefaultRetentionBytes
 	}
-	if syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
+	if n == n.root && syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
 		n.revocations.ClearPreviouslyRevoked()
 	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
@@ -57,7 +57,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
-		ExpectsInbound:   options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
+		ExpectsInbound:   options.ListenAddress != "" && (isRelay || !n.hasSeeds()),
 		// The operator has accepted the state at Open, not what a later rebuild leaves.
 		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
 		RetentionAge:     max(0, options.RetentionAge),
@@ -77,8 +77,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	defer n.storeGate.Unlock()
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
-	replica.SetUploadOnly(n.syncMode == SyncUploadOnly)
-	n.replicaRun = run
+	n.limitReplica(replica)
+	n.replicaRun, n.isStoreClosed = run, false
 	return nil
 }
 
@@ -148,6 +148,9 @@ func (n *Node) waitAcrossRuns(ctx context.Context, wait func(*replicaRun) error)
 		}
 		if err == nil || run.running.Err() == nil {
 			return err
+		}
+		if cause := context.Cause(run.running); errors.Is(cause, ErrUnknownDataset) {
+			return cause
 		}
 		if err := waitForEvent(ctx, n.closing, run.replaced); err != nil {
 			return err

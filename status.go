@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -57,7 +58,9 @@ func (n *Node) Status() Status {
 	status.AwaitedDevices, status.UnrecoveredBlocks = append([]string{}, sync.AwaitedDevices...), sync.BlocksBelowMark
 	status.Revoked = n.isRevoked(n.credentials.Name)
 	status.SyncMode, status.PacketsPerMinute = n.GetSyncMode(), n.overlay.CountRecentPackets()
-	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
+	if mesh := n.mesh.Load(); mesh != nil {
+		status.Counters.BytesReceived, status.Counters.BytesSent = mesh.ByteCounts()
+	}
 	status.ReplicatedBlocks = view.BlockCount - min(view.BlockCount, view.End-view.Replication.ReplicatedEnd)
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering
@@ -94,6 +97,16 @@ func (n *Node) Status() Status {
 	return status
 }
 
+// describeFailedOpen returns the status of a dataset whose store cannot be opened.
+func (n *Node) describeFailedOpen(err error) Status {
+	status := Status{
+		Name: n.credentials.Name, Role: string(n.credentials.Role), State: StateRecovering, SyncMode: n.GetSyncMode(), StorageError: err.Error(),
+		AwaitedDevices: []string{}, Peers: []PeerStatus{}, Missing: []MissingBlock{}, SecondsLeft: -1, DiskAvailableBytes: -1, DiskDaysLeft: -1,
+	}
+	status.Health = DeriveHealth(status, time.Now())
+	return status
+}
+
 // getCounters returns the counters of this run and the earlier ones, without the bytes.
 func (run *replicaRun) getCounters() Counters {
 	total, own := run.earlierCounters, run.replica.Counters()
@@ -119,7 +132,11 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) [
 			peers = append(peers, peer)
 		}
 	}
-	for _, failure := range n.overlay.ListFailures() {
+	var failures []topology.Failure
+	if mesh := n.mesh.Load(); mesh != nil {
+		failures = mesh.ListFailures()
+	}
+	for _, failure := range failures {
 		departed, hasDeparted := n.departedPeers.Peek(failure.Name)
 		peer := departed.status
 		if hasDeparted {
@@ -161,6 +178,8 @@ func classifyRefusal(err error) Refusal {
 		return RefusalProxy
 	case errors.Is(err, syncer.ErrOtherDataset):
 		return RefusalDataset
+	case errors.Is(err, overlay.ErrNoGrant):
+		return RefusalGrant
 	}
 	return ""
 }

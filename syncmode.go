@@ -30,21 +30,22 @@ func validateSyncMode(mode SyncMode, role identity.Role) error {
 	return nil
 }
 
-// SetSyncMode applies mode until the next call or Close. A change of mode replaces the node's
+// SetSyncMode applies mode to all datasets until the next call or Close. A change of mode replaces the node's
 // connections, and keeps what has been received. Options.SyncMode is the mode at Open.
 func (n *Node) SetSyncMode(mode SyncMode) error {
 	if err := validateSyncMode(mode, n.credentials.Role); err != nil {
 		return err
 	}
-	if n.closing.Err() != nil {
+	if n.root.closing.Err() != nil {
 		return ErrClosed
 	}
-	n.runMutex.Lock()
-	defer n.runMutex.Unlock()
-	if mode != n.syncMode {
-		n.syncMode = mode
+	n.nodeMutex.Lock()
+	defer n.nodeMutex.Unlock()
+	if mode != n.syncMode.Swap(mode) {
 		n.overlay.SetPaused(true)
-		n.replica.SetUploadOnly(mode == SyncUploadOnly)
+		for node := range n.nodes {
+			node.limitDownloads()
+		}
 		n.overlay.SetPaused(mode == SyncOff)
 	}
 	return nil
@@ -52,15 +53,16 @@ func (n *Node) SetSyncMode(mode SyncMode) error {
 
 // GetSyncMode returns the current mode.
 func (n *Node) GetSyncMode() SyncMode {
-	n.runMutex.Lock()
-	defer n.runMutex.Unlock()
-	return n.syncMode
+	mode, _ := n.syncMode.Load().(SyncMode)
+	return mode
 }
 
 // NotifyNetworkChanged tells the node that the device has changed networks, or has one again. The node
 // replaces its connections at once, instead of waiting for their timeouts or for its next attempt.
 func (n *Node) NotifyNetworkChanged() {
-	n.getRun().replica.ForgetNetwork()
+	for _, node := range n.listRunning() {
+		node.getRun().replica.ForgetNetwork()
+	}
 	n.overlay.Reconnect()
 }
 

@@ -375,6 +375,8 @@ const (
 	RefusalPeerCertificate Refusal = "peer_certificate"
 	RefusalProtocol        Refusal = "protocol"
 	RefusalDataset         Refusal = "dataset"
+	// RefusalGrant means that one of the two nodes has no grant for the dataset, or does not hold it.
+	RefusalGrant Refusal = "grant"
 	// RefusalNotDagkv means that another program answers at the address, such as a captive portal.
 	RefusalNotDagkv Refusal = "not_dagkv"
 	// RefusalProxy means that a proxy or a reverse proxy does not allow the connection, or that the proxy is misconfigured.

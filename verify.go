@@ -5,6 +5,8 @@ import (
 	"errors"
 )
 
+const maxListedProblems = 100
+
 // VerifyReport is the result of Verify.
 type VerifyReport struct {
 	// OK says that no problem was found.
@@ -23,7 +25,25 @@ type VerifyReport struct {
 // Verify reads the whole replica from disk, while reads and writes go on. It checks every
 // checksum, recomputes every hash, and checks the links, the heads and the state
 // against the blocks. What it finds is in the report; an error means that it did not finish.
-func (n *Node) Verify(ctx context.Context) (report VerifyReport, err error) {
+// On the Node that Open has returned it covers all datasets.
+func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
+	total := VerifyReport{Problems: []string{}}
+	nodes, err := n.listCoveredNodes()
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		var report VerifyReport
+		report, err = nodes[i].verifyReplica(ctx)
+		err = n.nameDataset(nodes[i], err)
+		total.CheckedBlocks, total.CheckedKeys = total.CheckedBlocks+report.CheckedBlocks, total.CheckedKeys+report.CheckedKeys
+		total.DamagedBlocks, total.ProblemCount = total.DamagedBlocks+report.DamagedBlocks, total.ProblemCount+report.ProblemCount
+		for _, problem := range report.Problems[:min(len(report.Problems), maxListedProblems-len(total.Problems))] {
+			total.Problems = append(total.Problems, n.nameDataset(nodes[i], errors.New(problem)).Error())
+		}
+	}
+	total.OK = err == nil && total.ProblemCount == 0
+	return total, err
+}
+
+func (n *Node) verifyReplica(ctx context.Context) (report VerifyReport, err error) {
 	release, err := n.readBudget.acquirePackReader()
 	if err != nil {
 		return report, err
@@ -39,8 +59,8 @@ func (n *Node) Verify(ctx context.Context) (report VerifyReport, err error) {
 			err = nil
 		}
 		report = VerifyReport{
-			OK: err == nil && result.ProblemCount == 0, CheckedBlocks: result.BlockCount, CheckedKeys: result.KeyCount,
-			DamagedBlocks: result.DamagedCount, ProblemCount: result.ProblemCount, Problems: append([]string{}, result.Problems...),
+			CheckedBlocks: result.BlockCount, CheckedKeys: result.KeyCount,
+			DamagedBlocks: result.DamagedCount, ProblemCount: result.ProblemCount, Problems: result.Problems,
 		}
 		return err
 	})

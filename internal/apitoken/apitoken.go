@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	recordName = "tokens"
+	// RecordName is the name of the control file.
+	RecordName = "tokens"
 	// MaxCount bounds the tokens of one node, and so the size of each save.
 	MaxCount = 1024
 )
@@ -136,14 +137,14 @@ func (s *Store) loadEntries() ([]*entry, error) {
 	if entries := s.entries.Load(); entries != nil {
 		return *entries, nil
 	}
-	file, err := control.Open(s.fileSystem, s.directory, recordName, 0)
+	file, err := control.Open(s.fileSystem, s.directory, RecordName, 0)
 	if err != nil {
 		return nil, err
 	}
 	var entries []*entry
 	if content := file.Get(); len(content) > 0 {
 		if err := json.Unmarshal(content, &entries); err != nil {
-			return nil, fmt.Errorf("decode the control file %q: %w", recordName, err)
+			return nil, fmt.Errorf("decode the control file %q: %w", RecordName, err)
 		}
 	}
 	for _, loaded := range entries {

@@ -40,7 +40,7 @@ func TestTokensAndRevocationsSurviveAPowerLoss(t *testing.T) {
 	restarted := NewStore(disk.CrashClone(vfs.CrashCloneCfg{}), "control")
 	expectAuthentication(t, restarted, kept, nil)
 	expectAuthentication(t, restarted, revoked, ErrUnknown)
-	for _, path := range control.ListPaths(disk, "control", recordName) {
+	for _, path := range control.ListPaths(disk, "control", RecordName) {
 		if content, err := fileutil.ReadFile(disk, path); err != nil || bytes.Contains(content, []byte(kept)) || bytes.Contains(content, []byte(DeriveViewSecret(kept))) {
 			t.Errorf("%s has a secret, or the error %v", path, err)
 		}

@@ -63,9 +63,7 @@ func Open(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", a.path, err), a.Close())
 	}
-	for _, saved := range statements {
-		a.signed.Add(saved)
-	}
+	a.signed.Add(statements...)
 	return a, nil
 }
 
@@ -173,9 +171,7 @@ func (a *Authority) signAndSave(unsigned []statement.Statement) (signed []*state
 		signed = append(signed, added)
 	}
 	next := new(statement.Set)
-	for _, listed := range append(a.signed.List(), signed...) {
-		next.Add(listed)
-	}
+	next.Add(append(a.signed.List(), signed...)...)
 	if err := identity.WriteSecret(a.path, statement.EncodePEM(next.List()...)); err != nil {
 		return nil, err
 	}

@@ -29,16 +29,20 @@ func (o *Overlay) getStatePath(name string) string {
 	return filepath.Join(o.config.StateDirectory, name)
 }
 
+func (m *Mesh) getAddressPath() string {
+	return filepath.Join(m.config.StateDirectory, addressFileName)
+}
+
 // loadAddresses continues without an unreadable file, since peers resupply it.
-func (o *Overlay) loadAddresses() {
-	file, err := readAddressFile(o.getStatePath(addressFileName))
+func (m *Mesh) loadAddresses() []topology.SavedAddress {
+	file, err := readAddressFile(m.getAddressPath())
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			o.logger.Warn("ignoring remembered peer addresses", "file", o.getStatePath(addressFileName), "error", err)
+			m.logger.Warn("ignoring remembered peer addresses", "file", m.getAddressPath(), "error", err)
 		}
-		return
+		return nil
 	}
-	o.planner.LoadAddresses(file.Peers)
+	return file.Peers
 }
 
 func readAddressFile(path string) (addressFile, error) {
@@ -57,39 +61,48 @@ func readAddressFile(path string) (addressFile, error) {
 }
 
 func (o *Overlay) runAddressSaver() {
-	isFailing := false
-	for isOpen := true; isOpen; {
+	for isOpen := true; isOpen; isOpen = sleep(o.ctx, addressSaveInterval) {
 		select {
 		case <-o.saveSignal:
 		case <-o.ctx.Done():
-			isOpen = false
+			return
 		}
-		err := o.saveAddresses()
-		if err != nil && !isFailing {
-			o.logger.Warn("cannot save peer addresses", "error", err)
+		o.mutex.Lock()
+		for _, mesh := range o.meshes {
+			if mesh.hasUnsavedAddresses() && !mesh.isSavingAddresses {
+				// Each has its own goroutine, so that a stalled disk delays no other dataset.
+				mesh.isSavingAddresses = true
+				mesh.group.Go(mesh.saveAddresses)
+			}
 		}
-		isFailing = err != nil
-		sleep(o.ctx, addressSaveInterval)
+		o.mutex.Unlock()
 	}
 }
 
-func (o *Overlay) saveAddresses() error {
+// hasUnsavedAddresses needs Overlay.mutex.
+func (m *Mesh) hasUnsavedAddresses() bool {
+	return m.savesAddresses() && m.planner.GetAddressVersion() != m.savedAddressVersion
+}
+
+func (m *Mesh) savesAddresses() bool {
+	return m.config.StateDirectory != "" && !m.overlay.config.DisableDiscovery
+}
+
+func (m *Mesh) saveAddresses() {
+	o := m.overlay
 	o.mutex.Lock()
-	file, version := addressFile{Format: addressFileFormat, Peers: o.planner.ListAddresses()}, o.planner.GetAddressVersion()
-	isSaved := version == o.savedAddressVersion
+	file, version := addressFile{Format: addressFileFormat, Peers: m.planner.ListAddresses()}, m.planner.GetAddressVersion()
 	o.mutex.Unlock()
-	if isSaved {
-		return nil
-	}
 	data, err := json.Marshal(file)
-	if err != nil {
-		return err
-	}
-	if err := identity.WriteSecret(o.getStatePath(addressFileName), data); err != nil {
-		return err
+	if err == nil {
+		err = identity.WriteSecret(m.getAddressPath(), data)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.savedAddressVersion = version
-	return nil
+	if err == nil {
+		m.savedAddressVersion = version
+	} else if !m.isAddressSaveFailing {
+		m.logger.Warn("cannot save peer addresses", "error", err)
+	}
+	m.isSavingAddresses, m.isAddressSaveFailing = false, err != nil
 }

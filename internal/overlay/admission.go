@@ -4,95 +4,143 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/statement"
+	"github.com/norvane/dagkv/internal/statement/exchange"
 	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 )
 
+// greetingTimeout bounds the wait for the grant of a dialled peer, in addition to four round trips.
+const greetingTimeout = 10 * time.Second
+
 // startDial is topology.Config.StartDial.
-func (o *Overlay) startDial(dial *topology.Dial) func() {
-	ctx, cancel := context.WithCancel(o.ctx)
-	o.group.Go(func() {
+func (m *Mesh) startDial(dial *topology.Dial) func() {
+	o := m.overlay
+	ctx, cancel := context.WithCancel(m.ctx)
+	m.group.Go(func() {
 		conn, err := o.endpoint.DialWithCallback(ctx, dial.Address, dial.ConnectTimeout, func() {
 			o.mutex.Lock()
 			defer o.mutex.Unlock()
-			o.planner.StartHandshake(time.Now(), dial)
+			m.planner.StartHandshake(time.Now(), dial)
 		})
 		cancel()
-		link, isNew := o.finishDial(dial, conn, err)
+		link, isNew := m.finishDial(dial, conn, err)
 		if dial.IsInitial {
-			o.group.Go(func() { o.markTried(link) })
+			m.group.Go(func() { m.markTried(link) })
 		}
 		if isNew {
-			o.serveLink(link)
+			link.serve(true)
 		}
 	})
 	return cancel
 }
 
 // finishDial returns the link to the node at the dialled address, if there is one, and whether that link is conn.
-func (o *Overlay) finishDial(dial *topology.Dial, conn *transport.Conn, err error) (link *Link, isNew bool) {
+func (m *Mesh) finishDial(dial *topology.Dial, conn *transport.Conn, err error) (link *Link, isNew bool) {
+	o := m.overlay
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if err != nil {
-		o.planner.FailDial(time.Now(), dial, err)
+		m.planner.FailDial(time.Now(), dial, err)
 		return nil, false
 	}
-	link = o.newLink(conn)
+	link = m.newLink(conn)
 	if err = o.checkRevocation(link); err != nil {
-		o.planner.FailDial(time.Now(), dial, err)
+		m.planner.FailDial(time.Now(), dial, err)
 	} else {
-		link.planned, err = o.planner.AddOutbound(time.Now(), dial, link.describePeer(), link.makeDriver())
+		link.planned, err = m.planner.AddOutbound(time.Now(), dial, link.describePeer(), link.makeDriver())
 	}
 	if err == nil {
-		o.addLink(link)
+		m.addLink(link)
+		// Only a relay's known rights spare the round trip. Any device may answer on a local network, and it may have a later grant.
+		if link.PeerRole() == identity.RoleRelay || o.config.Statements.Set.GetDescriptor(m.config.Dataset) == nil {
+			link.admit()
+		}
 		return link, true
 	}
 	link.closeSocket()
 	if errors.Is(err, topology.ErrDuplicate) {
-		return o.links[link.PeerName()], false
+		return m.links[link.PeerName()], false
 	}
 	return nil, false
 }
 
 // markTried counts an initial dial, once the link that it has found, if any, has reached Serve.
-func (o *Overlay) markTried(link *Link) {
+func (m *Mesh) markTried(link *Link) {
 	if link != nil {
 		<-link.served
 	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.untriedCount--; o.untriedCount == 0 {
-		close(o.seedsTried)
+	m.overlay.mutex.Lock()
+	defer m.overlay.mutex.Unlock()
+	if m.untriedCount--; m.untriedCount == 0 {
+		close(m.seedsTried)
 	}
 }
 
-// serveInbound admits and serves a connection whose first frame has arrived.
-func (o *Overlay) serveInbound(conn *transport.Conn, firstFrame []byte) {
-	link := o.newLink(conn)
-	defer link.cancel()
-	o.mutex.Lock()
-	err := o.checkRevocation(link)
+// serveUngreeted serves a connection whose first frame is a hello.
+func (o *Overlay) serveUngreeted(conn *transport.Conn, hello []byte) {
+	o.serveInbound(conn, statement.DefaultDataset, hello, false)
+}
+
+// serveGreeted serves a connection whose first frame is a greeting.
+func (o *Overlay) serveGreeted(conn *transport.Conn, frame []byte) {
+	greeting, err := exchange.Decode(frame)
 	if err == nil {
-		link.planned, err = o.planner.AddInbound(time.Now(), link.describePeer(), firstFrame, link.makeDriver())
+		err = o.receiveStatements(greeting)
 	}
-	if err == nil {
-		o.addLink(link)
-	}
-	o.mutex.Unlock()
 	if err != nil {
-		o.recordRefusal(conn.RemoteAddress(), err)
+		o.recordHandshakeFailure(conn.RemoteAddress(), o.refuse(conn, err.Error()))
 		return
 	}
-	o.serveLink(link)
+	o.serveInbound(conn, greeting.Dataset, greeting.Hello, true)
 }
 
-func (o *Overlay) recordRefusal(address string, err error) {
+func (o *Overlay) serveInbound(conn *transport.Conn, dataset string, hello []byte, hasPeerGreeted bool) {
+	o.mutex.Lock()
+	m, reason := o.meshes[dataset], ""
+	var link *Link
+	var err error
+	switch {
+	case dataset != fleetDataset && !o.config.Statements.Set.GetRights(describeDevice(conn.Peer.Name, conn.Peer.Role), dataset).MayConnect():
+		reason = describeMissingGrant(conn.Peer.Name, dataset[:min(len(dataset), identity.MaxNameBytes)])
+	case m == nil:
+		reason = fmt.Sprintf("device %q does not hold the dataset %q", o.config.Credentials.Name, dataset)
+	default:
+		link = m.newLink(conn)
+		defer link.cancel()
+		if err = o.checkRevocation(link); err == nil {
+			link.planned, err = m.planner.AddInbound(time.Now(), link.describePeer(), hello, link.makeDriver())
+		}
+		if err != nil {
+			m.planner.RecordRefusal(time.Now(), conn.RemoteAddress(), err)
+			break
+		}
+		m.addLink(link)
+		link.admit()
+		m.group.Add(1)
+		defer m.group.Done()
+	}
+	o.mutex.Unlock()
+	if reason != "" {
+		o.logger.Debug("peer connection refused", "address", conn.RemoteAddress(), "error", o.refuse(conn, reason))
+	} else if err == nil {
+		link.serve(hasPeerGreeted)
+	}
+}
+
+// recordHandshakeFailure takes an inbound connection whose dataset is unknown. The status of the default dataset shows it.
+func (o *Overlay) recordHandshakeFailure(address string, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.planner.RecordRefusal(time.Now(), address, err)
+	m := o.meshes[statement.DefaultDataset]
+	if m == nil {
+		m = o.fleet.Mesh
+	}
+	m.planner.RecordRefusal(time.Now(), address, err)
 }
 
 // checkRevocation covers a revocation that arrived after the handshake's check, and found no link to close.
@@ -103,89 +151,133 @@ func (o *Overlay) checkRevocation(link *Link) error {
 	return nil
 }
 
+// allLinks yields the links of all meshes. It needs Overlay.mutex.
+func (o *Overlay) allLinks(yield func(*Link) bool) {
+	for _, peerLinks := range o.links {
+		for _, link := range peerLinks {
+			if !yield(link) {
+				return
+			}
+		}
+	}
+}
+
 // addLink records a link that the planner has admitted. The planner has closed the one that it replaces.
-func (o *Overlay) addLink(link *Link) {
-	if predecessor := o.links[link.PeerName()]; predecessor != nil {
+func (m *Mesh) addLink(link *Link) {
+	o, name := m.overlay, link.PeerName()
+	if predecessor := m.links[name]; predecessor != nil {
 		link.predecessorDone = predecessor.done
 	}
-	o.links[link.PeerName()] = link
+	m.links[name], o.links[name] = link, append(o.links[name], link)
 	o.enqueueCredentials(link, kindRevocationDigest)
 	if o.isRelay() && link.PeerRole() != identity.RoleRelay {
 		o.enqueueCredentials(link, kindRenewal)
 	}
 }
 
-// serveLink runs an admitted link to its end. Serve starts without waiting for
-// the peer's hello, so the overlay adds no round trip.
-func (o *Overlay) serveLink(link *Link) {
-	defer context.AfterFunc(link.ctx, link.closeSocket)()
-	err := o.sendHello(link)
-	if link.predecessorDone != nil {
-		<-link.predecessorDone
+// admit sets the link's access, unless the statements give its peer none. It needs Overlay.mutex.
+func (l *Link) admit() {
+	o := l.overlay
+	if l.access = l.mesh.getAccess(l.conn.Peer); l.access != peerRefused {
+		l.statements = exchange.New(&o.config.Statements.Set, describeDevice(o.config.Credentials.Name, o.config.Credentials.Role), describeDevice(l.PeerName(), l.PeerRole()))
+		o.electLeader(l.PeerName())
 	}
-	if err == nil {
-		o.logger.Debug("peer connected", "peer", link.PeerName(), "address", link.Address(), "outbound", link.IsOutbound())
-		err = o.config.Serve(link.ctx, link)
-	}
-	link.closeSocket()
-	if link.IsOutbound() {
-		link.conn.RecordEnd(err)
-	}
-	link.markServed()
-	close(link.done)
-
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	link.canFlush = false
-	if o.links[link.PeerName()] == link {
-		delete(o.links, link.PeerName())
-	}
-	if revokedError := o.checkRevocation(link); revokedError != nil {
-		err = revokedError
-	}
-	o.planner.RemoveLink(time.Now(), link.planned, link.syncByteCount.Load(), err)
 }
 
-func (o *Overlay) sendHello(link *Link) error {
+// serve runs a link to its end. If that is admitted, Serve starts without waiting
+// for the peer's hello, so the overlay adds no round trip.
+func (l *Link) serve(hasPeerGreeted bool) {
+	o, m := l.overlay, l.mesh
+	defer context.AfterFunc(l.ctx, l.closeSocket)()
+	err := l.exchangeGreetings(hasPeerGreeted)
+	if l.predecessorDone != nil {
+		<-l.predecessorDone
+	}
+	if err == nil {
+		m.logger.Debug("peer connected", "peer", l.PeerName(), "address", l.Address(), "outbound", l.IsOutbound())
+		err = m.config.Serve(l.ctx, l)
+	}
+	l.closeSocket()
+	if l.IsOutbound() {
+		l.conn.RecordEnd(err)
+	}
+	l.markServed()
+	close(l.done)
+
 	o.mutex.Lock()
-	hello := o.planner.TakeFrame(time.Now(), link.planned)
+	defer o.mutex.Unlock()
+	l.canFlush = false
+	if m.links[l.PeerName()] == l {
+		delete(m.links, l.PeerName())
+	}
+	if o.links[l.PeerName()] = slices.DeleteFunc(o.links[l.PeerName()], func(other *Link) bool { return other == l }); len(o.links[l.PeerName()]) == 0 {
+		delete(o.links, l.PeerName())
+	}
+	o.electLeader(l.PeerName())
+	if revokedError := o.checkRevocation(l); revokedError != nil {
+		err = revokedError
+	}
+	m.planner.RemoveLink(time.Now(), l.planned, l.syncByteCount.Load(), err)
+}
+
+// exchangeGreetings returns once the peer is known to have access. It is sent nothing but the greeting until then.
+func (l *Link) exchangeGreetings(hasPeerGreeted bool) error {
+	o := l.overlay
+	o.mutex.Lock()
+	hello := l.mesh.planner.TakeFrame(time.Now(), l.planned)
 	o.mutex.Unlock()
-	if err := link.conn.Send(transport.LaneControl, hello); err != nil {
+	if err := l.sendGreeting(hello, hasPeerGreeted); err != nil {
 		return err
+	}
+	if l.access == peerRefused && l.IsOutbound() {
+		timeout := time.AfterFunc(greetingTimeout+4*l.GetHandshakeRoundTrip(), l.closeSocket)
+		_, _, err := l.receiveFrame()
+		if timeout.Stop(); err != nil {
+			return err
+		}
+		o.mutex.Lock()
+		l.admit()
+		o.mutex.Unlock()
+	}
+	if l.access == peerRefused {
+		return o.refuse(l.conn, describeMissingGrant(l.PeerName(), l.mesh.config.Dataset))
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	link.canFlush = true
-	o.startFlush(link)
+	l.canFlush = true
+	l.startFlush()
 	return nil
 }
 
-// startFlush may add to o.group during Close: while canFlush is set, serveLink runs in the group.
-func (o *Overlay) startFlush(link *Link) {
-	if link.canFlush && !link.isFlushing {
-		link.isFlushing = true
-		o.group.Go(func() { o.flushLink(link) })
+// startFlush may add to the mesh's group during Close: while canFlush is set, serve runs in the group. It needs Overlay.mutex.
+func (l *Link) startFlush() {
+	if l.canFlush && !l.isFlushing {
+		l.isFlushing = true
+		l.mesh.group.Go(l.flush)
 	}
 }
 
-// flushLink sends the pending credential and control messages. It leaves a
+// flush sends the pending credential, control and statement messages. It leaves a
 // write error to the sync layer, which first reads what has arrived.
-func (o *Overlay) flushLink(link *Link) {
-	for {
+func (l *Link) flush() {
+	for o := l.overlay; ; {
 		o.mutex.Lock()
-		kind, buckets, hasCredentials := link.credentials.takeMessage()
+		kind, buckets, hasCredentials := l.credentials.takeMessage()
+		lane := transport.LaneControl
 		var frame []byte
 		if !hasCredentials {
-			frame = o.planner.TakeFrame(time.Now(), link.planned)
+			if frame = l.mesh.planner.TakeFrame(time.Now(), l.planned); frame == nil {
+				lane, frame = transport.LaneStatements, l.statements.TakeFrame()
+			}
 		}
-		link.isFlushing = hasCredentials || frame != nil
+		l.isFlushing = hasCredentials || frame != nil
 		o.mutex.Unlock()
 		var err error
 		switch {
 		case hasCredentials:
-			err = link.conn.Send(transport.LaneCredentials, o.buildCredentialFrames(link, kind, buckets)...)
+			err = l.conn.Send(transport.LaneCredentials, o.buildCredentialFrames(l, kind, buckets)...)
 		case frame != nil:
-			err = link.conn.Send(transport.LaneControl, frame)
+			err = l.conn.Send(lane, frame)
 		default:
 			return
 		}

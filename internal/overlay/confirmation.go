@@ -13,7 +13,7 @@ const confirmationTimeout = 10 * time.Second
 
 // confirmations records which revocations have left this node. Overlay.mutex guards it.
 type confirmations struct {
-	// names has the revocations that a peer has sent as saved since Start.
+	// names has the revocations that a peer has sent as saved since Open.
 	names map[string]struct{}
 	// changed is closed and replaced when names grows.
 	changed chan struct{}
@@ -48,7 +48,7 @@ func (o *Overlay) confirmSavedRevocations(summary identity.RevocationSummary) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	unsavedBuckets := o.getUnsavedBuckets()
-	for _, link := range o.links {
+	for link := range o.allLinks {
 		o.enqueueRevocations(link, link.credentials.unconfirmedBuckets&^unsavedBuckets)
 		link.credentials.unconfirmedBuckets &= unsavedBuckets
 	}
@@ -62,7 +62,7 @@ func (o *Overlay) requestConfirmations(revocations []identity.Revocation) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for _, link := range o.links {
+	for link := range o.allLinks {
 		o.enqueueRevocations(link, buckets)
 		link.credentials.requestedBuckets |= buckets
 		o.enqueueCredentials(link, kindConfirmationRequest)

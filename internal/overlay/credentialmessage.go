@@ -70,7 +70,7 @@ func (b *credentialOutbox) takeMessage() (kind credentialKind, buckets uint64, i
 
 func (o *Overlay) enqueueCredentials(link *Link, kind credentialKind) {
 	link.credentials.pendingKinds |= 1 << kind
-	o.startFlush(link)
+	link.startFlush()
 }
 
 // credentialMessage is a decoded frame. Its kind says which field applies.

@@ -113,11 +113,13 @@ func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *
 		}
 		o.logger.Info("device revoked", "device", revocation.Name)
 		buckets |= 1 << identity.GetRevocationBucket(revocation.Name)
-		if link := o.links[revocation.Name]; link != nil && link != origin {
-			o.refuseIfRevoked(link)
+		for _, link := range o.links[revocation.Name] {
+			if link != origin {
+				o.refuseIfRevoked(link)
+			}
 		}
 	}
-	for _, link := range o.links {
+	for link := range o.allLinks {
 		if link != origin {
 			o.enqueueRevocations(link, buckets)
 		}
@@ -138,7 +140,7 @@ func (o *Overlay) enqueueRevocations(link *Link, buckets uint64) {
 func (o *Overlay) runRenewalChecks() {
 	for sleep(o.ctx, renewalCheckInterval) {
 		o.mutex.Lock()
-		for _, link := range o.links {
+		for link := range o.allLinks {
 			if link.PeerRole() != identity.RoleRelay {
 				o.enqueueCredentials(link, kindRenewal)
 			}

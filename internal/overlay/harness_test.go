@@ -22,6 +22,8 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 	"github.com/norvane/dagkv/internal/revocation"
+	"github.com/norvane/dagkv/internal/statement"
+	"github.com/norvane/dagkv/internal/statement/storage"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -52,6 +54,9 @@ type testNode struct {
 	// hasWriteErrors fails every write of the revocations.
 	hasWriteErrors atomic.Bool
 	*Overlay
+	mesh *Mesh
+	// serve is MeshConfig.Serve of the default dataset.
+	serve    func(context.Context, *Link) error
 	name     string
 	settings Config
 	// proxy is the node's advertised address. It outlives restarts.
@@ -95,8 +100,8 @@ func (f testFleet) prepareNode(name string, role identity.Role, seeds ...*testNo
 		ListenAddress:    "127.0.0.1:0",
 		AdvertiseAddress: node.proxy.address,
 		DisableMDNS:      true,
-		Serve:            func(_ context.Context, link *Link) error { return node.serveLink(f.t, link) },
 	}
+	node.serve = func(_ context.Context, link *Link) error { return node.serveLink(f.t, link) }
 	for _, seed := range seeds {
 		node.settings.Seeds = append(node.settings.Seeds, seed.proxy.address)
 	}
@@ -119,9 +124,16 @@ func (n *testNode) start(t testing.TB) *testNode {
 	t.Helper()
 	n.settings.Credentials = identitytest.LoadCredentials(t, n.settings.CredentialsFile)
 	n.settings.Revocations = n.openRevocations(t)
-	started, err := Start(n.settings)
+	var err error
+	n.settings.Statements, err = storage.Open(storage.Config{
+		Credentials: n.settings.Credentials, FS: fileutil.Disk, Logger: slog.New(slog.DiscardHandler),
+		ControlDirectory: filepath.Join(n.settings.StateDirectory, "control"), InboxDirectory: n.settings.StateDirectory,
+	})
 	requireNoError(t, err)
-	n.Overlay = started
+	started, err := Open(n.settings)
+	requireNoError(t, err)
+	n.Overlay, n.mesh = started, started.AddMesh(MeshConfig{Dataset: statement.DefaultDataset, StateDirectory: n.settings.StateDirectory, Serve: n.serve})
+	started.StartAccepting()
 	t.Cleanup(func() { n.stop(t) })
 	n.proxy.setTarget(started.Address())
 	return n
@@ -252,7 +264,7 @@ func (n *testNode) getServeCount() int {
 func (n *testNode) countAddresses() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return len(n.planner.ListAddresses())
+	return len(n.mesh.planner.ListAddresses())
 }
 
 func waitForPeers(t testing.TB, node *testNode, expected ...string) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/statement"
+	"github.com/norvane/dagkv/internal/statement/exchange"
 	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 	"github.com/norvane/dagkv/internal/tree"
@@ -19,6 +21,7 @@ import (
 // other methods are safe for concurrent use.
 type Link struct {
 	overlay *Overlay
+	mesh    *Mesh
 	conn    *transport.Conn
 	// planned is the planner's record. Overlay.mutex guards all of it but its direction and address.
 	planned *topology.Link
@@ -31,6 +34,9 @@ type Link struct {
 	served, done chan struct{}
 	markServed   func()
 
+	// access is set before Serve, and then constant.
+	access peerAccess
+
 	syncByteCount atomic.Uint64
 	load          atomic.Uint32
 
@@ -39,12 +45,17 @@ type Link struct {
 	// canFlush holds from the hello to the end of Serve. isFlushing means that flushLink runs, or has failed.
 	canFlush, isFlushing bool
 	credentials          credentialOutbox
+	// statements is nil until access is set.
+	statements *exchange.Exchange
 }
 
-func (o *Overlay) newLink(conn *transport.Conn) *Link {
-	link := &Link{overlay: o, conn: conn, served: make(chan struct{}), done: make(chan struct{})}
+func (m *Mesh) newLink(conn *transport.Conn) *Link {
+	if m.config.Dataset != statement.DefaultDataset {
+		conn.SetMeter(&m.meter)
+	}
+	link := &Link{overlay: m.overlay, mesh: m, conn: conn, served: make(chan struct{}), done: make(chan struct{})}
 	link.markServed = sync.OnceFunc(func() { close(link.served) })
-	link.ctx, link.cancel = context.WithCancel(o.ctx)
+	link.ctx, link.cancel = context.WithCancel(m.ctx)
 	return link
 }
 
@@ -54,7 +65,7 @@ func (l *Link) describePeer() topology.Peer {
 
 func (l *Link) makeDriver() topology.Driver {
 	return topology.Driver{
-		Wake: func() { l.overlay.startFlush(l) }, Close: l.closeSocket,
+		Wake: l.startFlush, Close: l.closeSocket,
 		SetLoad: func(load tree.Load) { l.load.Store(uint32(load)) },
 	}
 }
@@ -64,6 +75,9 @@ func (l *Link) PeerName() string { return l.conn.Peer.Name }
 
 // PeerRole returns the role in the peer's certificate.
 func (l *Link) PeerRole() identity.Role { return l.conn.Peer.Role }
+
+// IsReadOnly reports whether the peer's grant forbids taking blocks from it. A change of that closes the link.
+func (l *Link) IsReadOnly() bool { return l.access == peerReads }
 
 // IsOutbound reports whether this node dialled the connection.
 func (l *Link) IsOutbound() bool { return l.planned.IsOutbound() }
@@ -93,33 +107,46 @@ func (l *Link) GetLoad() tree.Load { return tree.Load(l.load.Load()) }
 func (l *Link) SetReport(report tree.Report) {
 	l.overlay.mutex.Lock()
 	defer l.overlay.mutex.Unlock()
-	l.overlay.planner.SetReport(l.planned, report)
+	l.mesh.planner.SetReport(l.planned, report)
 }
 
 // Receive returns the next sync frame, which the caller owns. It handles the
 // overlay's own frames on the way.
 func (l *Link) Receive() ([]byte, error) {
 	l.markServed()
-	for o := l.overlay; ; {
-		lane, frame, err := l.conn.Receive()
-		switch {
-		case errors.Is(err, io.EOF):
-			err = fmt.Errorf("connection closed by the peer: %w", err)
-		case err != nil:
-		case lane == transport.LaneSync:
+	for {
+		lane, frame, err := l.receiveFrame()
+		if err == nil && lane == transport.LaneSync {
 			l.syncByteCount.Add(uint64(len(frame)))
 			return frame, nil
-		case lane == transport.LaneControl:
-			o.mutex.Lock()
-			err = o.planner.HandleFrame(time.Now(), l.planned, frame)
-			o.mutex.Unlock()
-		case lane == transport.LaneCredentials:
-			err = o.handleCredentialFrame(l, frame)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+// receiveFrame returns the next frame, which it has handled unless it is a sync frame.
+func (l *Link) receiveFrame() (transport.Lane, []byte, error) {
+	lane, frame, err := l.conn.Receive()
+	switch {
+	case errors.Is(err, io.EOF):
+		err = fmt.Errorf("connection closed by the peer: %w", err)
+	case err != nil:
+	case lane == transport.LaneControl:
+		err = l.handleControlFrame(frame)
+	case lane == transport.LaneCredentials:
+		err = l.overlay.handleCredentialFrame(l, frame)
+	case lane == transport.LaneStatements:
+		err = l.handleStatementFrame(frame)
+	}
+	return lane, frame, err
+}
+
+func (l *Link) handleControlFrame(frame []byte) error {
+	l.overlay.mutex.Lock()
+	defer l.overlay.mutex.Unlock()
+	return l.mesh.planner.HandleFrame(time.Now(), l.planned, frame)
 }
 
 // Send writes sync frames of at most transport.MaxFrameBytes each, contiguously.

@@ -25,7 +25,7 @@ func (o *Overlay) startListener() error {
 	}
 	bound := listener.Addr().(*net.TCPAddr)
 	o.listenAddress = bound.String()
-	o.group.Go(func() { o.runListener(listener, transport.Listen) })
+	o.listeners = append(o.listeners, func() { o.runListener(listener, transport.Listen) })
 	if !o.config.DisableDiscovery && !o.config.DisableMDNS && !bound.IP.IsLoopback() {
 		o.group.Go(func() {
 			for ctx := o.waitForNetwork(); ctx != nil; ctx = o.waitForNetwork() {
@@ -45,7 +45,7 @@ func (o *Overlay) startWebSocketListener() error {
 		return fmt.Errorf("listen for WebSockets: %w", err)
 	}
 	o.webSocketAddress = listener.Addr().String()
-	o.group.Go(func() { o.runListener(listener, transport.ListenWebSocket) })
+	o.listeners = append(o.listeners, func() { o.runListener(listener, transport.ListenWebSocket) })
 	return nil
 }
 
@@ -74,13 +74,13 @@ func (o *Overlay) runListener(listener net.Listener, listen func(context.Context
 func (o *Overlay) acceptConnections(ctx context.Context, listener net.Listener) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	o.endpoint.Accept(ctx, listener, transport.Handler{Serve: o.serveInbound, Notify: o.receiveRefusal, Fail: func(address string, err error) {
+	o.endpoint.Accept(ctx, listener, transport.Handler{Serve: o.serveUngreeted, Greet: o.serveGreeted, Notify: o.receiveRefusal, Fail: func(address string, err error) {
 		if address == "" && (errors.Is(err, syscall.EBADF) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOTCONN)) {
 			cancel()
 		}
 		if outdated, ok := errors.AsType[*transport.OutdatedClientError](err); ok && o.config.RecordOutdated != nil {
 			o.config.RecordOutdated(outdated.Peer)
 		}
-		o.recordRefusal(address, err)
+		o.recordHandshakeFailure(address, err)
 	}})
 }

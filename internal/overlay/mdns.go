@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/ipv6"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/topology"
 )
 
@@ -29,9 +30,11 @@ const (
 	maxMDNSInterval   = topology.MaxOfflineInterval
 	// maxMDNSAnswers bounds the answers to one query.
 	maxMDNSAnswers = 256
+	// maxMDNSDatasets bounds the datasets in an answer, so that it fits in one packet.
+	maxMDNSDatasets = 48
 )
 
-// runMDNS answers multicast queries, and sends them while the node has no relay link, until ctx ends, the networks
+// runMDNS answers multicast queries, and sends them while a dataset has no relay link, until ctx ends, the networks
 // change or a socket fails. A node with a relay answers too, since it may be the only uplink of its site.
 func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 	if !sleep(ctx, firstMDNSInterval) {
@@ -56,7 +59,10 @@ func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 	var nextQueryTime time.Time
 	for interval := firstMDNSInterval; ; {
 		o.mutex.Lock()
-		isWithoutRelay := o.planner.IsWithoutRelay(time.Now())
+		isWithoutRelay := false
+		for _, mesh := range o.meshes {
+			isWithoutRelay = isWithoutRelay || mesh.isDiscoverable() && mesh.planner.IsWithoutRelay(time.Now())
+		}
 		o.mutex.Unlock()
 		if !isWithoutRelay {
 			nextQueryTime, interval = time.Time{}, firstMDNSInterval
@@ -85,6 +91,38 @@ func (o *Overlay) buildMDNSText(role identity.Role) []string {
 	return []string{"fleet=" + o.config.Credentials.FleetID(), "role=" + string(role)}
 }
 
+// isDiscoverable reports whether other devices on the local network should find m.
+func (m *Mesh) isDiscoverable() bool { return m.config.Dataset != fleetDataset && !m.config.IsUnlisted }
+
+// getMDNSLabel names the dataset of m to the devices that have its descriptor.
+func (m *Mesh) getMDNSLabel() string {
+	if descriptor := m.overlay.config.Statements.Set.GetDescriptor(m.config.Dataset); descriptor != nil && m.config.Dataset != statement.DefaultDataset {
+		digest := sha256.Sum256([]byte(descriptor.Genesis))
+		return fmt.Sprintf("dataset=%x", digest[:4])
+	}
+	return defaultMDNSLabel
+}
+
+// defaultMDNSLabel is implied by an answer without a label.
+const defaultMDNSLabel = "dataset=default"
+
+func (o *Overlay) listMDNSLabels() (labels []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, mesh := range o.meshes {
+		if mesh.isDiscoverable() && len(labels) < maxMDNSDatasets {
+			labels = append(labels, mesh.getMDNSLabel())
+		}
+	}
+	return labels
+}
+
+// discoveredNode is the sender of an answer.
+type discoveredNode struct {
+	topology.Member
+	labels []string
+}
+
 // listenMDNS returns a socket of the mDNS group on network, which closes when ctx ends.
 func listenMDNS(ctx context.Context, network LocalNetwork) (*net.UDPConn, error) {
 	socket, options, err := network.listenUDP(network.getGroup()) // For a multicast address it binds the wildcard, and shares the port.
@@ -105,7 +143,7 @@ func (o *Overlay) answerMDNS(socket *net.UDPConn, network LocalNetwork, port int
 	instance := o.buildMDNSInstance(network)
 	// The arguments are valid, which is all that NewMDNSService checks.
 	service, _ := mdns.NewMDNSService(instance, mdnsService, "", instance+".local.", port,
-		[]net.IP{network.Prefix.Addr().AsSlice()}, o.buildMDNSText(o.config.Credentials.Role))
+		[]net.IP{network.Prefix.Addr().AsSlice()}, nil)
 	var source []byte
 	if address := network.Prefix.Addr(); address.Is6() { // The system would prefer a temporary address, which the listener may not cover.
 		source = (&ipv6.ControlMessage{Src: address.AsSlice(), IfIndex: network.InterfaceIndex}).Marshal()
@@ -118,6 +156,13 @@ func (o *Overlay) answerMDNS(socket *net.UDPConn, network LocalNetwork, port int
 		var query dns.Msg
 		if !network.containsSender(sender.Addr()) || query.Unpack(packet[:length]) != nil || query.Response || query.Opcode != dns.OpcodeQuery {
 			continue
+		}
+		labels := o.listMDNSLabels()
+		if len(labels) == 0 {
+			continue
+		}
+		if service.TXT = o.buildMDNSText(o.config.Credentials.Role); !slices.Equal(labels, []string{defaultMDNSLabel}) {
+			service.TXT = append(service.TXT, labels...)
 		}
 		answer := dns.Msg{MsgHdr: dns.MsgHdr{Id: query.Id, Response: true, Authoritative: true}, Compress: true}
 		for _, question := range query.Question {
@@ -140,12 +185,22 @@ func (o *Overlay) discoverMDNS(ctx context.Context, network LocalNetwork) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.planner.AddDiscovered(time.Now(), found)
+	for _, mesh := range o.meshes {
+		if mesh.isDiscoverable() {
+			var members []topology.Member
+			for _, node := range found {
+				if label := mesh.getMDNSLabel(); slices.Contains(node.labels, label) || len(node.labels) == 0 && label == defaultMDNSLabel {
+					members = append(members, node.Member)
+				}
+			}
+			mesh.planner.AddDiscovered(time.Now(), members)
+		}
+	}
 }
 
 // queryMDNS sends a one-shot query (RFC 6762, section 5.1). It replaces
 // mdns.Query, which fails without a default route, as at a site with no uplink.
-func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topology.Member, error) {
+func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]discoveredNode, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -168,7 +223,7 @@ func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topolo
 		return nil, err
 	}
 	o.mdnsPacketCount.Add(1)
-	var found []topology.Member
+	var found []discoveredNode
 	packet := make([]byte, maxMDNSPacketBytes)
 	for len(found) < maxMDNSAnswers {
 		length, sender, err := socket.ReadFromUDPAddrPort(packet)
@@ -185,12 +240,12 @@ func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topolo
 
 // parseMDNSAnswer accepts other nodes of this fleet. Answers are unauthenticated,
 // so one can only name its own sender, inside network.
-func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network LocalNetwork) (topology.Member, bool) {
+func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network LocalNetwork) (discoveredNode, bool) {
 	var answer dns.Msg
 	if !network.containsSender(sender) || answer.Unpack(packet) != nil {
-		return topology.Member{}, false
+		return discoveredNode{}, false
 	}
-	var found topology.Member
+	var found discoveredNode
 	for _, record := range answer.Answer {
 		switch record := record.(type) {
 		case *dns.SRV:
@@ -199,8 +254,8 @@ func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network Loca
 			}
 		case *dns.TXT:
 			for _, role := range []identity.Role{identity.RoleTablet, identity.RoleRelay} {
-				if slices.Equal(record.Txt, o.buildMDNSText(role)) {
-					found.Role = role
+				if text := o.buildMDNSText(role); len(record.Txt) >= len(text) && slices.Equal(record.Txt[:len(text)], text) {
+					found.Role, found.labels = role, record.Txt[len(text):]
 				}
 			}
 		}

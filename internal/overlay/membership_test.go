@@ -118,7 +118,7 @@ func TestTabletKeepsSeedWhenOtherRelaysAreUnreachable(t *testing.T) {
 	waitUntil(t, "a tablet is asked to move", func() bool {
 		return slices.ContainsFunc(tablets, func(tablet *testNode) bool {
 			link := tablet.getLink(seed.name)
-			return link != nil && link.GetLoad() == tree.LoadExcess && len(tablet.ListFailures()) == len(others)
+			return link != nil && link.GetLoad() == tree.LoadExcess && len(tablet.mesh.ListFailures()) == len(others)
 		})
 	})
 	for _, tablet := range tablets {
@@ -141,7 +141,7 @@ func TestRestartedTabletRemembersRelays(t *testing.T) {
 	for _, relay := range relays {
 		relay.stop(t)
 	}
-	<-tablet.start(t).SeedsTried()
+	<-tablet.start(t).mesh.SeedsTried()
 	for _, relay := range relays[1:] {
 		relay.start(t)
 		waitUntil(t, "the only running relay is the source", func() bool { return tablet.getSource() == relay.name })
@@ -167,7 +167,7 @@ func TestDisabledDiscoveryDialsExactlyTheSeeds(t *testing.T) {
 	tablet.settings.DisableDiscovery = true
 	waitForPeers(t, tablet.start(t), seeds[0].name, seeds[1].name, seeds[2].name)
 	seeds[0].stop(t)
-	waitUntil(t, "the seed is redialled", func() bool { return len(tablet.ListFailures()) == 1 })
+	waitUntil(t, "the seed is redialled", func() bool { return len(tablet.mesh.ListFailures()) == 1 })
 	seeds[0].start(t)
 	waitForPeers(t, tablet, seeds[0].name, seeds[1].name, seeds[2].name)
 	if count := tablet.countAddresses(); count != len(seeds) {

@@ -55,7 +55,9 @@ func (o *Overlay) SetPaused(isPaused bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if isPaused != o.network.isPaused {
-		o.planner.SetPaused(time.Now(), isPaused)
+		for _, mesh := range o.meshes {
+			mesh.planner.SetPaused(time.Now(), isPaused)
+		}
 		o.startPeriod(isPaused)
 	}
 }
@@ -64,7 +66,9 @@ func (o *Overlay) SetPaused(isPaused bool) {
 func (o *Overlay) Reconnect() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.planner.Reconnect(time.Now())
+	for _, mesh := range o.meshes {
+		mesh.planner.Reconnect(time.Now())
+	}
 	if !o.isRelay() {
 		o.startPeriod(o.network.isPaused)
 	}

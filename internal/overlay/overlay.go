@@ -1,6 +1,8 @@
 // Package overlay runs a node's peer connections. It does the I/O for package
 // topology, which decides which of them exist: it dials, listens, queries mDNS
-// and saves addresses. It also spreads revocations and certificate renewals.
+// and saves addresses. It also spreads revocations, certificate renewals and statements.
+//
+// An Overlay has what all datasets share, and a Mesh has the connections of one.
 //
 // One mutex guards all state. Nothing blocks on the network or the disk, or
 // calls the sync layer, while it is held.
@@ -12,8 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,17 +26,21 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/revocation"
+	"github.com/norvane/dagkv/internal/statement/storage"
 	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 )
 
-// Config configures an Overlay. Credentials, Revocations, StateDirectory and Serve are required.
+// Config configures an Overlay. Credentials, Revocations, Statements and StateDirectory are required.
 type Config struct {
 	Credentials *identity.Credentials
 	// CredentialsFile, if set, is rewritten when a relay renews the certificate.
 	CredentialsFile string
 	Revocations     *revocation.Store
-	// StateDirectory holds known addresses and the latest renewal.
+	Statements      *storage.Store
+	// OnStatements, if set, follows each change of the statements, and each save of them. It must not block.
+	OnStatements func()
+	// StateDirectory holds the latest renewal.
 	StateDirectory string
 	// StateFS, if set, reads the renewal. It should tell fileutil.ErrReadOutage from a bad sector.
 	StateFS vfs.FS
@@ -48,7 +55,7 @@ type Config struct {
 	// AdvertiseAddress is the address that peers learn. Empty uses the listener's;
 	// peers replace an unspecified host with the one that they observe.
 	AdvertiseAddress string
-	// Seeds are host:port addresses or wss:// URLs. They are never forgotten.
+	// Seeds are the host:port addresses or wss:// URLs that the operator chose. The node asks them for statements.
 	Seeds []string
 	// DisableDiscovery keeps a connection to every seed and dials nothing else.
 	DisableDiscovery bool
@@ -58,10 +65,6 @@ type Config struct {
 	IsPaused bool
 	// Logger receives structured logs. Nil discards them.
 	Logger *slog.Logger
-	// Serve runs in its own goroutine for each authenticated connection, which
-	// closes when Serve returns. It must keep calling Link.Receive, and return
-	// when ctx ends. Calls for one peer name never overlap.
-	Serve func(ctx context.Context, link *Link) error
 	// RecordOutdated, if set, is told of a device that was refused for its earlier protocol.
 	RecordOutdated func(peer *identity.Device)
 
@@ -83,28 +86,30 @@ type Overlay struct {
 	group           sync.WaitGroup
 	planSignal      chan struct{}
 	saveSignal      chan struct{}
-	seedsTried      chan struct{}
 	secretFiles     secretFiles
 	mdnsPacketCount atomic.Uint64
 
-	mutex   sync.Mutex
-	planner *topology.Planner
-	// links holds the newest connection of each peer name.
-	links         map[string]*Link
+	// listeners await StartAccepting.
+	listeners []func()
+
+	mutex sync.Mutex
+	// meshes has those of the datasets by name, and fleet.
+	meshes map[string]*Mesh
+	fleet  *fleetMesh
+	// links holds the connections of each peer name in all meshes, oldest first.
+	links         map[string][]*Link
 	confirmations confirmations
-	// untriedCount is the number of initial dials that seedsTried waits for.
-	untriedCount int
-	// savedAddressVersion is the planner's address version in the file.
-	savedAddressVersion uint64
-	network             networkPeriod
+	// enforcedCount is how many changes of the statements enforceStatements has applied.
+	enforcedCount int
+	network       networkPeriod
 	// suppliedNetworks, unless nil, replaces the system's interfaces for mDNS.
 	suppliedNetworks []LocalNetwork
 	// packetSamples is never empty.
 	packetSamples []packetSample
 }
 
-// Start opens the listener and begins to dial. Serve may run before it returns.
-func Start(config Config) (*Overlay, error) {
+// Open binds the listeners. AddMesh and StartAccepting follow.
+func Open(config Config) (*Overlay, error) {
 	if err := validateConfig(config); err != nil {
 		return nil, err
 	}
@@ -117,8 +122,8 @@ func Start(config Config) (*Overlay, error) {
 		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		planSignal:  make(chan struct{}, 1),
 		saveSignal:  make(chan struct{}, 1),
-		seedsTried:  make(chan struct{}),
-		links:       map[string]*Link{},
+		meshes:      map[string]*Mesh{},
+		links:       map[string][]*Link{},
 
 		confirmations: confirmations{names: map[string]struct{}{}, changed: make(chan struct{})},
 		secretFiles:   secretFiles{retrySignal: make(chan struct{}, 1)},
@@ -138,23 +143,38 @@ func Start(config Config) (*Overlay, error) {
 	_ = o.saveSecrets() // It logs its error.
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 
-	// Inbound connections wait for the mutex, so the initial dials come first.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.startPeriod(config.IsPaused)
 	o.samplePackets(time.Now())
 	if err := errors.Join(o.startListener(), o.startWebSocketListener()); err != nil {
 		o.cancel()
+		o.StartAccepting() // That closes a listener.
 		return nil, err
 	}
-	o.startPlanner()
+	o.startFleetMesh()
+	o.group.Go(o.runPlanners)
 	o.group.Go(o.runSaveRetries)
+	if !config.DisableDiscovery {
+		o.group.Go(o.runAddressSaver)
+	}
+	if o.isRelay() {
+		o.group.Go(o.runRenewalChecks)
+	}
 	return o, nil
 }
 
+// StartAccepting serves the listeners. Until then inbound connections wait, so that the meshes exist and their initial dials come first.
+func (o *Overlay) StartAccepting() {
+	for _, serve := range o.listeners {
+		o.group.Go(serve)
+	}
+	o.listeners = nil
+}
+
 func validateConfig(config Config) error {
-	if config.Credentials == nil || config.Revocations == nil || config.StateDirectory == "" || config.Serve == nil {
-		return errors.New("overlay.Config needs Credentials, Revocations, StateDirectory and Serve")
+	if config.Credentials == nil || config.Revocations == nil || config.Statements == nil || config.StateDirectory == "" {
+		return errors.New("overlay.Config needs Credentials, Revocations, Statements and StateDirectory")
 	}
 	for _, seed := range config.Seeds {
 		if err := topology.ValidateAddress(seed); err != nil {
@@ -169,33 +189,8 @@ func validateConfig(config Config) error {
 	return nil
 }
 
-func (o *Overlay) startPlanner() {
-	config := topology.Config{
-		Name: o.config.Credentials.Name, Role: o.config.Credentials.Role, Seeds: o.config.Seeds, IsStatic: o.config.DisableDiscovery,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: o.logger,
-		StartDial: o.startDial, Wake: func() { sendSignal(o.planSignal) },
-	}
-	if o.listenAddress != "" || o.webSocketAddress != "" {
-		config.AdvertiseAddress = cmp.Or(o.config.AdvertiseAddress, o.listenAddress)
-	}
-	o.planner = topology.New(time.Now(), config)
-	if !o.config.DisableDiscovery {
-		o.loadAddresses()
-		o.group.Go(o.runAddressSaver)
-	}
-	o.planner.SetPaused(time.Now(), o.config.IsPaused)
-	o.untriedCount = o.planner.Start(time.Now())
-	if o.untriedCount == 0 {
-		close(o.seedsTried)
-	}
-	o.group.Go(o.runPlanner)
-	if o.isRelay() {
-		o.group.Go(o.runRenewalChecks)
-	}
-}
-
-// runPlanner calls Plan after every event, and when it is due.
-func (o *Overlay) runPlanner() {
+// runPlanners calls Plan of each mesh after its events, and when it is due.
+func (o *Overlay) runPlanners() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for lastPlanTime := time.Now(); ; lastPlanTime = time.Now() {
@@ -211,10 +206,15 @@ func (o *Overlay) runPlanner() {
 		o.mutex.Lock()
 		now := time.Now()
 		o.samplePackets(now)
-		timer.Reset(time.Until(o.planner.Plan(now)))
-		if o.planner.GetAddressVersion() != o.savedAddressVersion {
-			sendSignal(o.saveSignal)
+		o.enforceStatements()
+		o.fleet.updateSeeds(now)
+		next := now.Add(time.Second)
+		for _, mesh := range o.meshes {
+			if planTime := mesh.plan(now); planTime.Before(next) {
+				next = planTime
+			}
 		}
+		timer.Reset(time.Until(next))
 		o.mutex.Unlock()
 	}
 }
@@ -225,24 +225,19 @@ func (o *Overlay) Address() string { return o.listenAddress }
 // WebSocketAddress returns the bound address of the WebSocket listener, or "" without one.
 func (o *Overlay) WebSocketAddress() string { return o.webSocketAddress }
 
-// ByteCounts returns all peer traffic since Start, TLS overhead included.
+// ByteCounts returns the peer traffic since Open, TLS overhead included: that of the default dataset, and the handshakes of all.
 func (o *Overlay) ByteCounts() (received, sent uint64) { return o.endpoint.ByteCounts() }
-
-// SeedsTried returns a channel that is closed once every address dialled at
-// start has failed once or reached Serve. A link has reached Serve when Serve
-// first calls Send or Receive on it.
-func (o *Overlay) SeedsTried() <-chan struct{} { return o.seedsTried }
-
-// ListFailures lists the peers whose last dial or connection failed, and that are not connected now.
-func (o *Overlay) ListFailures() []topology.Failure {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.planner.ListFailures()
-}
 
 // Close closes all connections and waits for every Serve call to return.
 func (o *Overlay) Close() error {
 	o.cancel()
+	o.StartAccepting() // That closes the listeners.
+	o.mutex.Lock()
+	meshes := slices.Collect(maps.Values(o.meshes))
+	o.mutex.Unlock()
+	for _, mesh := range meshes {
+		mesh.Close()
+	}
 	o.group.Wait()
 	_ = o.saveSecrets() // It logs its error.
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 	"github.com/norvane/dagkv/internal/revocation"
+	"github.com/norvane/dagkv/internal/statement/storage"
 	"github.com/norvane/dagkv/internal/topology"
 )
 
@@ -27,7 +28,7 @@ func isClosed(channel <-chan struct{}) bool {
 func waitForFailure(t *testing.T, node *testNode, text string) {
 	t.Helper()
 	waitUntil(t, fmt.Sprintf("%s reports %q", node.name, text), func() bool {
-		return slices.ContainsFunc(node.ListFailures(), func(failure topology.Failure) bool { return strings.Contains(failure.Error.Error(), text) })
+		return slices.ContainsFunc(node.mesh.ListFailures(), func(failure topology.Failure) bool { return strings.Contains(failure.Error.Error(), text) })
 	})
 }
 
@@ -35,13 +36,13 @@ func TestLinkCarriesFramesBothWays(t *testing.T) {
 	t.Parallel()
 	fleet := newTestFleet(t)
 	relay := fleet.startNode("relay", identity.RoleRelay)
-	if !isClosed(relay.SeedsTried()) {
+	if !isClosed(relay.mesh.SeedsTried()) {
 		t.Error("SeedsTried is open on a node without seeds")
 	}
 	tablet := fleet.prepareNode("tablet", identity.RoleTablet, relay)
 	tablet.settings.ListenAddress = ""
 	tablet.start(t)
-	<-tablet.SeedsTried()
+	<-tablet.mesh.SeedsTried()
 	link := tablet.getLink("relay")
 	if link == nil || !link.IsOutbound() || link.PeerRole() != identity.RoleRelay || link.Address() != relay.proxy.address {
 		t.Fatalf("link after SeedsTried is %+v", link)
@@ -63,12 +64,12 @@ func TestSeedIsRetriedUntilItStarts(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.prepareNode("relay", identity.RoleRelay)
 	tablet := fleet.startNode("tablet", identity.RoleTablet, relay)
-	<-tablet.SeedsTried()
-	if failures := tablet.ListFailures(); len(failures) != 1 || failures[0].Address != relay.proxy.address {
+	<-tablet.mesh.SeedsTried()
+	if failures := tablet.mesh.ListFailures(); len(failures) != 1 || failures[0].Address != relay.proxy.address {
 		t.Fatalf("failures are %v", failures)
 	}
 	relay.start(t)
-	waitUntil(t, "the failure is cleared", func() bool { return len(tablet.ListFailures()) == 0 })
+	waitUntil(t, "the failure is cleared", func() bool { return len(tablet.mesh.ListFailures()) == 0 })
 	waitForDelivery(t, tablet, relay, "frame")
 }
 
@@ -126,17 +127,17 @@ func TestServeErrorBecomesFailure(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.startNode("relay", identity.RoleRelay)
 	tablet := fleet.prepareNode("tablet", identity.RoleTablet, relay)
-	tablet.settings.Serve = func(context.Context, *Link) error { return errors.New("different dataset") }
+	tablet.serve = func(context.Context, *Link) error { return errors.New("different dataset") }
 	waitForFailure(t, tablet.start(t), "different dataset")
 }
 
 func TestStartRejectsInvalidAddresses(t *testing.T) {
 	t.Parallel()
 	config := newTestFleet(t).prepareNode("tablet", identity.RoleTablet).settings
-	config.Credentials, config.Revocations = identitytest.LoadCredentials(t, config.CredentialsFile), &revocation.Store{}
+	config.Credentials, config.Revocations, config.Statements = identitytest.LoadCredentials(t, config.CredentialsFile), &revocation.Store{}, &storage.Store{}
 	for _, address := range []string{"", "127.0.0.1", "127.0.0.1:0", "127.0.0.1:65536", "http://127.0.0.1:1", " 127.0.0.1:1"} {
 		config.Seeds = []string{address}
-		if _, err := Start(config); err == nil || !strings.Contains(err.Error(), "host:port") {
+		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "host:port") {
 			t.Errorf("Start with seed %q returned %v", address, err)
 		}
 	}

@@ -49,10 +49,10 @@ func (o *Overlay) saveSecrets() error {
 	if revocationError == nil {
 		o.confirmSavedRevocations(summary)
 	}
-	err := errors.Join(revocationError, o.saveRenewal())
+	err := errors.Join(revocationError, o.saveRenewal(), o.saveStatements())
 	if err != nil {
 		if !files.isFailing.Load() {
-			o.logger.Error("cannot save revocations or a certificate renewal; retrying", "error", err)
+			o.logger.Error("cannot save revocations, statements or a certificate renewal; retrying", "error", err)
 		}
 		sendSignal(files.retrySignal)
 	}

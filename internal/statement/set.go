@@ -37,14 +37,20 @@ type Set struct {
 	descriptors map[string]*Descriptor
 }
 
-// Add takes a verified statement, and reports whether it is newer than the one that s had.
-func (s *Set) Add(added *Statement) bool {
+// Add takes verified statements in one step, and ignores each that is not newer than the one that s has.
+func (s *Set) Add(statements ...*Statement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, added := range statements {
+		s.add(added)
+	}
+}
+
+func (s *Set) add(added *Statement) {
 	previous, bucket := s.get(added.Key), GetBucket(added.Key)
 	switch {
 	case added.Serial <= previous.GetSerial():
-		return false
+		return
 	case previous != nil:
 		s.log[s.indexes[added.Key]] = nil
 		s.summary[bucket] ^= previous.computeDigest()
@@ -59,7 +65,6 @@ func (s *Set) Add(added *Statement) bool {
 	if added.Descriptor != nil {
 		s.descriptors[added.Key.Name] = added.Descriptor
 	}
-	return true
 }
 
 // Get returns the statement of key, or nil.
@@ -90,7 +95,7 @@ func (s *Set) ListDescribed() []string {
 	return slices.Sorted(maps.Keys(s.descriptors))
 }
 
-// CountChanges returns how many calls of Add have changed s.
+// CountChanges returns how many statements Add has taken.
 func (s *Set) CountChanges() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -24,6 +24,8 @@ type CopyCheck struct {
 	proofs map[*Session]*copyProof
 	// relayNames are the relays that have been connected at a RecordRelays.
 	relayNames []string
+	// isAccepted, if set, selects the peers whose copy counts.
+	isAccepted func(Peer) bool
 }
 
 // copyProof is the progress of a CopyCheck on one session.
@@ -51,6 +53,9 @@ func (c *CopyCheck) Restart(unmerged ...block.Ref) {
 	c.heads, c.unmerged, c.proofs = store.ListRefs(c.replica.store.View().Heads), unmerged, make(map[*Session]*copyProof)
 }
 
+// RequirePeer makes only the copy of a peer count for which isAccepted holds. That must not block or call the replica.
+func (c *CopyCheck) RequirePeer(isAccepted func(Peer) bool) { c.isAccepted = isAccepted }
+
 // RecordRelays adds the connected relays to those that c has seen. Poll does so too.
 func (c *CopyCheck) RecordRelays() {
 	r := c.replica
@@ -71,7 +76,9 @@ func (c *CopyCheck) Poll(now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(c.proofs, func(s *Session, _ *copyProof) bool { return s.hasFailed })
-	isUsable := func(s *Session) bool { return !s.hasFailed && !r.isRevoked(s.peer.Name) }
+	isUsable := func(s *Session) bool {
+		return !s.hasFailed && !r.isRevoked(s.peer.Name) && (c.isAccepted == nil || c.isAccepted(s.peer))
+	}
 	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
 	view := r.store.View()
 	for _, s := range r.sessions {

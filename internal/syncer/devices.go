@@ -230,7 +230,7 @@ func (s *Session) recordDevice(now time.Time, isFirst bool) {
 
 func (s *Session) observeDevice(now time.Time) {
 	r, latest := s.replica, &s.offer.latest
-	if !r.config.IsRelay || !s.offer.hasAnnouncement || r.sessionsByName[s.peer.Name] != s {
+	if !r.config.IsRelay || !s.hasAnnounced() || r.sessionsByName[s.peer.Name] != s {
 		return
 	}
 	view := r.store.View()

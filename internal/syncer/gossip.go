@@ -29,7 +29,7 @@ func (r *Replica) checkDevices(now time.Time, isGossipDue bool) {
 	otherRelay, hasOtherRelay := r.devices.table.FindOtherRelay()
 	for _, s := range r.sessions {
 		s.sendPendingDevices()
-		if !s.peer.IsRelay && s.offer.hasAnnouncement && !s.device.hasSentRelay && hasOtherRelay {
+		if !s.peer.IsRelay && s.hasAnnounced() && !s.device.hasSentRelay && hasOtherRelay {
 			s.device.hasSentRelay = true
 			s.queue(&wire.OtherRelay{Name: otherRelay})
 		}

@@ -106,6 +106,8 @@ type Replica struct {
 	abandonedCount    atomic.Uint64
 	// withholdsState is set by SetFaults.
 	withholdsState atomic.Bool
+	// isDownloadPaused is set by SetDownloadsPaused.
+	isDownloadPaused atomic.Bool
 
 	// writers has the *frameWriter of each running Serve as a key.
 	writers sync.Map
@@ -343,7 +345,7 @@ func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && !r.isDownloading() && !r.fill.isActive &&
 		r.store.View().MissingCount+len(r.gaps.awaited)+len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || r.isUploadOnly)
+			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || !s.mayFetch())
 			// The tree measures the upstream's lag from check to check, by the offers as of the previous one.
 			awaitsOffer := s.fetch.Offer.HasNewBlocks && s.fetch.IsEligible
 			return !isSettled || awaitsOffer || s.delay.isDeferred || s.snapshot.request != nil || len(s.device.pendingSlots) > 0

@@ -102,7 +102,9 @@ func (r *Replica) addEntries() (sessions []*Session, ownRows readiness.DeviceRow
 	var peers []readiness.Peer
 	for _, s := range r.sessions {
 		if s.rows.needsEntry {
-			s.rows.needsEntry, sessions, peers = false, append(sessions, s), append(peers, readiness.Peer{Incarnation: s.rows.exchange.Peer, IsRelay: s.peer.IsRelay})
+			if s.rows.needsEntry, sessions = false, append(sessions, s); !s.peer.IsReadOnly { // A reader is never a holder.
+				peers = append(peers, readiness.Peer{Incarnation: s.rows.exchange.Peer, IsRelay: s.peer.IsRelay})
+			}
 		}
 	}
 	if len(sessions) == 0 || r.config.IsRelay {

@@ -29,6 +29,10 @@ type Peer struct {
 	IsRelay bool
 	// IsUnsolicited says that the peer has dialled this node, which has seeds of its own.
 	IsUnsolicited bool
+	// IsReadOnly says that no block may be taken from the peer.
+	IsReadOnly bool
+	// Genesis, unless it is zero, is the only dataset that either end may have.
+	Genesis block.ID
 }
 
 // Driver connects a session to its connection. The functions must not block or call the replica.
@@ -67,6 +71,8 @@ type Session struct {
 	hasFailed   bool
 	hasHello    bool
 	hello       wire.Hello
+	// hasReadOnlyAnnouncement replaces offer.hasAnnouncement for a read-only peer.
+	hasReadOnlyAnnouncement bool
 	// capabilities are those that both ends have. Before the peer's hello they are this node's, so that
 	// the first fetch need not wait for it. A node therefore ignores a request for a capability that it lacks.
 	capabilities []wire.Capability
@@ -271,6 +277,11 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		message = decoded
 		s.deltas.undecodedCount.Add(-1)
 	}
+	if s.peer.IsReadOnly {
+		if isHandled, err := s.handleReadOnly(now, message); isHandled {
+			return err
+		}
+	}
 	// These handlers use the disk, so they take the mutex themselves.
 	switch m := message.control.(type) {
 	case nil:
@@ -407,7 +418,12 @@ func (r *Replica) getDataset() block.ID {
 
 func (s *Session) checkDataset() error {
 	r := s.replica
-	switch dataset := r.getDataset(); {
+	switch dataset, described := r.getDataset(), s.peer.Genesis; {
+	case described != block.ID{} && cmp.Or(dataset, described) != described:
+		return fmt.Errorf("%w than this node, whose own does not match the descriptor", ErrOtherDataset)
+	case described != block.ID{} && cmp.Or(s.hello.Genesis, described) != described:
+		return fmt.Errorf("%w than the one in the descriptor", ErrOtherDataset)
+	case described != block.ID{}:
 	case s.hello.Genesis == block.ID{} || s.hello.Genesis == dataset:
 	case r.store.View().End > 0:
 		return fmt.Errorf("%w than %s", ErrOtherDataset, r.store.View().Genesis)

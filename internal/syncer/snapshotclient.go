@@ -139,7 +139,7 @@ func (r *Replica) acceptsOptionalState() bool {
 
 func (s *Session) canSendSnapshot(now time.Time) bool {
 	r := s.replica
-	return !s.hasFailed && !r.isUploadOnly && s.snapshot.refusals.IsDue(now) && r.snapshotClient.IsDue(now) &&
+	return !s.hasFailed && s.mayFetch() && s.snapshot.refusals.IsDue(now) && r.snapshotClient.IsDue(now) &&
 		!r.snapshotClient.DelaysTakeover(now, s.peer.Name, s.edge.GetConnectTime())
 }
 

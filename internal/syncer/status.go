@@ -134,7 +134,7 @@ func (r *Replica) HasIndirectRelayRoute() bool {
 func (s *Session) describePeer(view *store.View) PeerStatus {
 	sharedCount := s.countSharedBlocks(view)
 	return PeerStatus{
-		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
+		Peer: s.peer, HasAnnounced: s.hasAnnounced(), Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
 		SharedCount: sharedCount, LagBlocks: view.BlockCount - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + s.offer.latest.SalvagedBlocks,
 		HasHoleAnswer: s.holeQuery.hasAnswer, isReady: s.isPeerReady(), hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
 	}

@@ -63,7 +63,7 @@ func (s *Session) setEdgeInput() {
 	phase, isDownloading := s.fetch.Phase(), s.isSnapshotSender()
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
-		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly, IsFull: s.offer.latest.IsFull,
+		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly || s.peer.IsReadOnly, IsFull: s.offer.latest.IsFull,
 		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(), NeedsPing: s.fetch.NeedsPing(),
 		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
 		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().BlockCount,
@@ -121,7 +121,7 @@ func (r *Replica) updateTree(now time.Time) {
 			s.driver.Wake() // GetConditions holds back the live blocks of a standby.
 		}
 		s.fetch.Link = schedule.Link{
-			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !r.isUploadOnly && !s.awaitsResumedUpload(now),
+			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && s.mayFetch() && !s.awaitsResumedUpload(now),
 			SharesRoot: edge.SharesRoot() || edge.HasLeftUpstream(), CellularHopCount: edge.CountCellularHops(),
 			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now), Silence: now.Sub(edge.LastReceived),
 			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect || edge.IsLagging(),
@@ -129,7 +129,7 @@ func (r *Replica) updateTree(now time.Time) {
 		}
 		// The scheduler fetches the offer of a standby only once that is responsive.
 		offer := &s.fetch.Offer
-		if s.fetch.IsSilent && !r.isUploadOnly && s.fetch.Relation == RelationStandby && offer.HasNewBlocks &&
+		if s.fetch.IsSilent && s.mayFetch() && s.fetch.Relation == RelationStandby && offer.HasNewBlocks &&
 			(offer.FillsGap || now.Sub(offer.Since) >= schedule.AntiEntropyDelay) {
 			edge.Probe(now)
 		}

@@ -47,6 +47,8 @@ type Handler struct {
 	Fail func(remoteAddress string, err error)
 	// Notify, if set, gets a first frame on LaneCredentials in place of Serve: the client refuses this device, and shows why.
 	Notify func(frame []byte)
+	// Greet, if set, is Serve for a first frame on LaneStatements, which names the connection's dataset.
+	Greet func(conn *Conn, firstFrame []byte)
 }
 
 // Listen opens a TCP listener for Endpoint.Accept.
@@ -98,9 +100,12 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 				return
 			}
 			pending.release()
-			if first.lane == LaneCredentials && handler.Notify != nil {
+			switch {
+			case first.lane == LaneCredentials && handler.Notify != nil:
 				handler.Notify(first.payload)
-			} else {
+			case first.lane == LaneStatements && handler.Greet != nil:
+				handler.Greet(conn, first.payload)
+			default:
 				handler.Serve(conn, first.payload)
 			}
 		})

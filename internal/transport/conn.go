@@ -140,6 +140,15 @@ func (c *Conn) RemoteAddress() string { return c.remoteAddress }
 // ByteCounts returns the TCP payload bytes of this connection, handshake included.
 func (c *Conn) ByteCounts() (received, sent uint64) { return c.socket.own.load() }
 
+// Meter counts the TCP payload bytes of a group of connections.
+type Meter struct{ counters byteCounters }
+
+// ByteCounts returns the totals.
+func (m *Meter) ByteCounts() (received, sent uint64) { return m.counters.load() }
+
+// SetMeter counts the further bytes of c in meter, instead of in Endpoint.ByteCounts.
+func (c *Conn) SetMeter(meter *Meter) { c.socket.meter.Store(&meter.counters) }
+
 type byteCounters struct{ received, sent, packets atomic.Uint64 }
 
 // addPackets counts the segments of one read or write, at the usual MTU.
@@ -155,6 +164,8 @@ type countingConn struct {
 	net.Conn
 	own   byteCounters
 	total *byteCounters
+	// meter, unless it is nil, replaces total for bytes.
+	meter atomic.Pointer[byteCounters]
 
 	createdAt time.Time
 	// lastReadOffset is the time from createdAt to the last read of at least one byte.
@@ -176,7 +187,7 @@ func (c *countingConn) Read(buffer []byte) (int, error) {
 	}
 	c.total.addPackets(count)
 	c.own.received.Add(uint64(count))
-	c.total.received.Add(uint64(count))
+	cmp.Or(c.meter.Load(), c.total).received.Add(uint64(count))
 	return count, err
 }
 
@@ -187,6 +198,6 @@ func (c *countingConn) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
 	c.total.addPackets(count)
 	c.own.sent.Add(uint64(count))
-	c.total.sent.Add(uint64(count))
+	cmp.Or(c.meter.Load(), c.total).sent.Add(uint64(count))
 	return count, err
 }

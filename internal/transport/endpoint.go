@@ -77,7 +77,7 @@ func (e *Endpoint) ClearSessions() {
 	e.sessions.Store(&cache)
 }
 
-// ByteCounts returns the TCP payload bytes of all connections, failed ones included.
+// ByteCounts returns the TCP payload bytes of all connections without a Meter, failed ones included.
 func (e *Endpoint) ByteCounts() (received, sent uint64) { return e.total.load() }
 
 // CountPackets estimates the packets of all connections: one per dial, and those that carry

@@ -19,6 +19,7 @@ const (
 	LaneSync Lane = iota
 	LaneControl
 	LaneCredentials
+	LaneStatements
 )
 
 // A frame is uvarint(length<<laneBits | lane) and then the payload, so a

@@ -56,6 +56,9 @@ func (c *Conn) Refuse(revocation identity.Revocation) {
 	}()
 }
 
+// Drain discards the input until the peer closes the connection, so that it can read the last frames. It waits up to drainTimeout.
+func (c *Conn) Drain() { drainSocket(c.socket) }
+
 func (c *Conn) checkRefusal() error {
 	if c.isRefused.Load() {
 		return net.ErrClosed

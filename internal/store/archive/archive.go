@@ -1,5 +1,5 @@
 // Package archive writes and restores backups. An archive is a tar of the format file, the files of
-// archivedDirectories, and last a SHA-256 of all names and contents, without which tar accepts a truncation.
+// archivedDirectories, the same below the directory of each further dataset, and last a SHA-256 of all names and contents, without which tar accepts a truncation.
 package archive
 
 import (
@@ -23,6 +23,8 @@ var (
 		layout.IndexDirectoryName, layout.LogDirectoryName, layout.OrphanDirectoryName, layout.NetworkDirectoryName,
 		layout.JournalDirectoryName, control.DirectoryName,
 	}
+	// datasetPrefix matches the start of the entries of a further dataset.
+	datasetPrefix    = regexp.MustCompile(`^` + layout.DatasetDirectoryName + `/[a-z0-9][-a-z0-9]{0,62}/`)
 	archivedFileName = regexp.MustCompile(`^[0-9A-Za-z][-.0-9A-Za-z]{0,99}$`)
 )
 

@@ -72,10 +72,30 @@ func (b *Backup) Attach(name string, content []byte) error {
 // Close removes the links.
 func (b *Backup) Close() error { return b.links.RemoveAll() }
 
-// WriteArchive writes the backup to output.
-func (b *Backup) WriteArchive(output io.Writer) error {
+// Dataset is the backup of a further dataset in the same data directory.
+type Dataset struct {
+	Name   string
+	Backup *Backup
+}
+
+// WriteArchive writes the backup, and those of datasets, to output.
+func (b *Backup) WriteArchive(output io.Writer, datasets ...Dataset) error {
 	buffered := bufio.NewWriterSize(output, bufferBytes)
-	archive := tarWriter{tar.NewWriter(buffered), sha256.New()}
+	archive := tarWriter{writer: tar.NewWriter(buffered), digest: sha256.New()}
+	err := b.addFiles(archive)
+	for i := 0; i < len(datasets) && err == nil; i++ {
+		err = datasets[i].Backup.addFiles(tarWriter{archive.writer, archive.digest, path.Join(layout.DatasetDirectoryName, datasets[i].Name)})
+	}
+	if err != nil {
+		return err
+	}
+	if err := archive.addBytes(digestName, fmt.Appendf(nil, "%x\n", archive.digest.Sum(nil))); err != nil {
+		return err
+	}
+	return errors.Join(archive.writer.Close(), buffered.Flush())
+}
+
+func (b *Backup) addFiles(archive tarWriter) error {
 	if err := archive.addBytes(layout.FormatFileName, layout.MakeFormatText()); err != nil {
 		return err
 	}
@@ -90,10 +110,7 @@ func (b *Backup) WriteArchive(output io.Writer) error {
 			return fmt.Errorf("write backup: %w", err)
 		}
 	}
-	if err := archive.addBytes(digestName, fmt.Appendf(nil, "%x\n", archive.digest.Sum(nil))); err != nil {
-		return err
-	}
-	return errors.Join(archive.writer.Close(), buffered.Flush())
+	return nil
 }
 
 func (b *Backup) addFile(archive tarWriter, directory, name string) error {
@@ -119,6 +136,8 @@ func (b *Backup) addFile(archive tarWriter, directory, name string) error {
 type tarWriter struct {
 	writer *tar.Writer
 	digest hash.Hash
+	// directory precedes the name of each entry.
+	directory string
 }
 
 func (a tarWriter) addBytes(name string, content []byte) error {
@@ -126,7 +145,7 @@ func (a tarWriter) addBytes(name string, content []byte) error {
 }
 
 func (a tarWriter) add(name string, content io.Reader, size int64) error {
-	header := &tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: time.Now()}
+	header := &tar.Header{Name: path.Join(a.directory, name), Size: size, Mode: 0o600, ModTime: time.Now()}
 	if err := a.writer.WriteHeader(header); err != nil {
 		return err
 	}

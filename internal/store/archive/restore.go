@@ -43,7 +43,7 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 		err = directory.WriteFormat(formatText)
 	}
 	if err = errors.Join(err, lock.Close()); err != nil {
-		for _, name := range append(slices.Clone(archivedDirectories), layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
+		for _, name := range append(slices.Clone(archivedDirectories), layout.DatasetDirectoryName, layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
 			err = errors.Join(err, directory.GetChild(name).RemoveAll())
 		}
 	}
@@ -55,18 +55,19 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 
 // extractArchive sets *formatText to the result of readFormatEntry.
 func extractArchive(directory layout.Directory, input *bufio.Reader, formatText *[]byte) error {
-	for _, name := range archivedDirectories {
-		if err := directory.GetChild(name).Create(); err != nil {
-			return err
-		}
+	if err := createSubdirectories(directory); err != nil {
+		return err
 	}
+	// The entries of a dataset follow its format file. current is its directory, and currentPrefix starts their names.
+	current, currentPrefix := directory, ""
 	archive, digest := tar.NewReader(input), sha256.New()
 	for isFirst := true; ; isFirst = false {
 		header, err := archive.Next()
 		if err != nil {
 			return err
 		}
-		subdirectory, name := path.Split(header.Name)
+		prefix := datasetPrefix.FindString(header.Name)
+		subdirectory, name := path.Split(header.Name[len(prefix):])
 		subdirectory = subdirectory[:max(0, len(subdirectory)-1)]
 		switch {
 		case header.Typeflag != tar.TypeReg:
@@ -81,12 +82,16 @@ func extractArchive(directory layout.Directory, input *bufio.Reader, formatText 
 			if err == nil {
 				err = checkPadding(input)
 			}
-			for _, name := range archivedDirectories {
-				err = errors.Join(err, directory.GetChild(name).Sync())
+			return errors.Join(err, syncSubdirectories(current))
+		case !isFirst && prefix != "" && header.Name == prefix+layout.FormatFileName:
+			previous := current
+			current, currentPrefix = directory.GetChild(layout.DatasetDirectoryName).GetChild(path.Base(prefix)), prefix
+			var text []byte
+			if text, err = readFormatEntry(teeEntry(header, archive, digest)); err == nil {
+				err = errors.Join(syncSubdirectories(previous), createSubdirectories(current), current.WriteFormat(text))
 			}
-			return err
-		case !isFirst && slices.Contains(archivedDirectories, subdirectory) && archivedFileName.MatchString(name):
-			err = extractFile(directory.FS, directory.GetChild(subdirectory).Join(name), teeEntry(header, archive, digest))
+		case !isFirst && prefix == currentPrefix && slices.Contains(archivedDirectories, subdirectory) && archivedFileName.MatchString(name):
+			err = extractFile(directory.FS, current.GetChild(subdirectory).Join(name), teeEntry(header, archive, digest))
 		default:
 			err = fmt.Errorf("%w: archive entry %.120q does not belong in a dagkv backup", codec.ErrMalformed, header.Name)
 		}
@@ -94,6 +99,20 @@ func extractArchive(directory layout.Directory, input *bufio.Reader, formatText 
 			return err
 		}
 	}
+}
+
+func createSubdirectories(directory layout.Directory) (err error) {
+	for _, name := range archivedDirectories {
+		err = errors.Join(err, directory.GetChild(name).Create())
+	}
+	return err
+}
+
+func syncSubdirectories(directory layout.Directory) (err error) {
+	for _, name := range archivedDirectories {
+		err = errors.Join(err, directory.GetChild(name).Sync())
+	}
+	return err
 }
 
 // checkPadding requires that the rest of input is zero bytes, which end a tar file.

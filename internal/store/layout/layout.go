@@ -40,6 +40,8 @@ const (
 	BackupDirectoryName = "links.tmp"
 	// NetworkDirectoryName belongs to the store's caller. A backup has only the files that are attached to it.
 	NetworkDirectoryName = "network"
+	// DatasetDirectoryName belongs to the store's caller too. It has a directory of this layout for each further dataset.
+	DatasetDirectoryName = "datasets"
 )
 
 // HoleHeadsFileName is a file in the directory of an index of store format 3 that has a hole.
@@ -54,6 +56,11 @@ func ListDirectoryNames() []string {
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
 		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, JournalDirectoryName,
 	}
+}
+
+// ListFileNames returns the files that a store may change or remove, besides its format and its lock.
+func ListFileNames() []string {
+	return []string{LossFileName, FleetFileName, HolesFileName, RollbackFileName}
 }
 
 // Directory is a directory on a real or simulated file system. It need not exist.

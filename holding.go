@@ -1,0 +1,187 @@
+package dagkv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/dataset"
+	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/statement"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// heldNode is a Node as the dataset.Replica that the manager drives.
+type heldNode struct{ *Node }
+
+func (h heldNode) SetMode(mode dataset.Mode) {
+	h.writeGate.Lock()
+	h.isWritable = mode.IsWritable
+	h.writeGate.Unlock()
+	h.changeDownloads(func() { h.isLeaving = mode.IsLeaving })
+	if !mode.IsConnected || mode.IsUnlisted != h.isUnlisted {
+		h.disconnect()
+	}
+	if !mode.IsConnected || h.mesh.Load() != nil {
+		return
+	}
+	h.isUnlisted = mode.IsUnlisted
+	mesh := h.overlay.AddMesh(overlay.MeshConfig{Dataset: h.name, StateDirectory: h.directories.network, IsUnlisted: mode.IsUnlisted, Serve: h.serveLink})
+	h.mesh.Store(mesh)
+	if h.name == DefaultDataset {
+		h.overlay.StartAccepting()
+	}
+	// A later run waits its full time for the peers to reconnect.
+	run := h.getRun()
+	h.tasks.Go(func() {
+		if run.waitFor(context.Background(), mesh.SeedsTried()) == nil {
+			run.replica.SetSeedsTried()
+		}
+	})
+	h.waitForRollbackCheck(mesh)
+}
+
+func (n *Node) disconnect() {
+	if mesh := n.mesh.Swap(nil); mesh != nil {
+		mesh.Close()
+	}
+}
+
+func (h heldNode) SetDownloadsPaused(isPaused bool) {
+	h.runMutex.Lock()
+	defer h.runMutex.Unlock()
+	h.isDownloadPaused = isPaused
+	h.replica.SetDownloadsPaused(isPaused)
+}
+
+func (h heldNode) GetProgress() dataset.Progress {
+	replica := h.getRun().replica
+	status := replica.Status(0)
+	download, _ := replica.GetBacklogs(time.Now())
+	return dataset.Progress{
+		HasPeer:   slices.ContainsFunc(status.Peers, func(peer syncer.PeerStatus) bool { return peer.HasAnnounced }),
+		IsCurrent: replica.State() == syncer.StateReady && download.IsInFlight() && status.SnapshotBytes == 0,
+	}
+}
+
+func (h heldNode) GetContent(ctx context.Context) (content dataset.Content, err error) {
+	err = h.useStore(func() error {
+		view := h.store.View()
+		needsDownload, err := h.hasUnmergedWrites(ctx)
+		content = dataset.Content{
+			Genesis: view.Genesis.ID(), BlockCount: view.BlockCount,
+			HasWritten: view.Replication.LastNumber > 0, HasUnsentWrites: needsDownload || view.Replication.UnrelayedCount > 0,
+		}
+		return err
+	})
+	return content, err
+}
+
+// hasUnmergedWrites reports whether the heads may omit a write of this device. The caller is within useStore.
+func (n *Node) hasUnmergedWrites(ctx context.Context) (bool, error) {
+	if n.store.NeedsCarry() || n.store.HasDamagedIndex() || n.store.View().Replication.UnmergedCount > 0 {
+		return true, nil
+	}
+	staged, err := n.store.ListStagedOwnWrites(ctx)
+	return len(staged) > 0, err
+}
+
+func (h heldNode) HandOver(ctx context.Context) error {
+	return h.waitAcrossRuns(ctx, func(run *replicaRun) error {
+		defer h.changeDownloads(func() { h.needsDownload = false })
+		var check *syncer.CopyCheck
+		var checked *store.View
+		for hasUnmerged, lastView := false, (*store.View)(nil); ; {
+			tick, view := run.replica.NextTick(), run.store.View()
+			if view != lastView || hasUnmerged {
+				if err := h.useRun(run, func() (err error) {
+					hasUnmerged, err = h.hasUnmergedWrites(ctx)
+					return err
+				}); err != nil {
+					return err
+				}
+				// Those writes merge only after their ancestors, and a damaged block is sent only after its repair.
+				h.changeDownloads(func() { h.needsDownload = hasUnmerged || run.store.CountDamaged() > 0 })
+				lastView = view
+			}
+			isUploadOnly := h.isLeaving // Only the manager's calls write it, and this is one.
+			if check == nil || isUploadOnly && view.Digest() != checked.Digest() || hasUnmerged {
+				checked, check = view, run.replica.NewCopyCheck()
+				check.RequirePeer(h.isStayingRelay)
+			}
+			if !hasUnmerged && view.Replication.UnrelayedCount == 0 && (view.BlockCount == 0 || check.Poll(time.Now())) {
+				if !isUploadOnly {
+					return ctx.Err() // The replica goes on as a reader.
+				}
+				// A pack that was received before the downloads ended may still have merged.
+				if h.disconnect(); run.store.View().Digest() != checked.Digest() {
+					return fmt.Errorf("%w: blocks have arrived during the last check", ErrBusy)
+				}
+				return cmp.Or(context.Cause(run.running), ctx.Err())
+			}
+			if err := run.waitFor(ctx, tick); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (n *Node) isStayingRelay(peer syncer.Peer) bool {
+	rights := n.statements.Set.GetRights(statement.Device{Name: peer.Name, IsRelay: true}, n.name)
+	return peer.IsRelay && rights.MayConnect() && !rights.IsLeaving()
+}
+
+func (h heldNode) Close() {
+	cause := context.Cause(h.root.closing)
+	if cause == nil {
+		cause = fmt.Errorf("%w: this node has left %q", ErrUnknownDataset, h.name)
+	}
+	if h.Node != h.root {
+		h.startClose(cause)
+	}
+	h.stopReplica(cause)
+	var err error
+	if h.Node != h.root {
+		err = h.closeStore()
+	} else if h.closing.Err() == nil { // Otherwise its lock stays until the other datasets have closed.
+		err = errors.Join(h.closeStore(), h.lockRoot())
+	}
+	if err != nil {
+		h.logger.Warn("cannot close the store", "error", err)
+	}
+}
+
+// changeDownloads calls change under runMutex, and applies the result to the replica.
+func (n *Node) changeDownloads(change func()) {
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	change()
+	n.limitReplica(n.replica)
+}
+
+// limitReplica needs runMutex.
+func (n *Node) limitReplica(replica *syncer.Replica) {
+	replica.SetUploadOnly(n.GetSyncMode() == SyncUploadOnly || n.isLeaving && !n.needsDownload)
+	replica.SetDownloadsPaused(n.isDownloadPaused)
+}
+
+func (n *Node) limitDownloads() { n.changeDownloads(func() {}) }
+
+// useWriteAccess keeps the node's grant from ending while write runs.
+func (n *Node) useWriteAccess(write func() error) error {
+	n.writeGate.RLock()
+	defer n.writeGate.RUnlock()
+	if !n.isWritable {
+		return fmt.Errorf("%w: device %q has no write access to the dataset %q", ErrForbidden, n.credentials.Name, n.name)
+	}
+	return write()
+}
+
+// useStoreToWrite is useStore within useWriteAccess.
+func (n *Node) useStoreToWrite(write func() error) error {
+	return n.useStore(func() error { return n.useWriteAccess(write) })
+}

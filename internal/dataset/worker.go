@@ -1,0 +1,236 @@
+package dataset
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/statement"
+)
+
+// A step that fails, as on a full disk, is repeated after a delay that doubles between these.
+const minRetryDelay, maxRetryDelay = time.Second, 30 * time.Second
+
+// plan is what the statements say about this device and one dataset.
+type plan struct {
+	rights statement.Rights
+	// genesis is zero without a descriptor.
+	genesis    block.ID
+	isUnlisted bool
+	// hasGrant and hasDeparted say that the device has a grant, and has reported a departure from the dataset at some time.
+	hasGrant, hasDeparted bool
+	// departureSerial restarts the worker if a departure that this device has signed before a wipe supersedes its own.
+	departureSerial uint64
+	// awaitsSave delays a demotion, since a restart with the previous grant would accept writes that can never be uploaded.
+	awaitsSave bool
+}
+
+func (m *Manager) makePlan(name string) plan {
+	set, self := m.config.Statements, m.config.Self
+	p := plan{rights: set.GetRights(self, name), hasGrant: set.Get(statement.GrantKey(self.Name)) != nil}
+	if descriptor := set.GetDescriptor(name); descriptor != nil {
+		p.genesis, p.isUnlisted = descriptor.GetGenesisID(), self.IsRelay && !descriptor.HasRelay(self.Name)
+	}
+	departure := set.Get(statement.DepartureKey(self.Name))
+	_, p.hasDeparted = departure.GetEntry(name)
+	if p.rights.IsLeaving() {
+		p.awaitsSave = p.rights.Access != statement.AccessNone && !m.config.AreStatementsSaved()
+		p.departureSerial = departure.GetSerial()
+	}
+	return p
+}
+
+// worker applies the plans of one dataset in turn.
+type worker struct {
+	manager *Manager
+	name    string
+
+	// replicaMutex guards replica, which is nil while the dataset is closed. It is held while a plan is applied.
+	replicaMutex sync.Mutex
+	replica      Replica
+
+	// Manager.mutex guards the rest.
+
+	plan plan
+	// ctx ends with plan. It is nil before the first one.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isApplied says that held follows plan. held is nil unless users may see the dataset.
+	isApplied bool
+	held      *Held
+	turn      turn
+}
+
+func (m *Manager) newWorker(name string, replica Replica) *worker {
+	return &worker{manager: m, name: name, replica: replica}
+}
+
+// setPlan needs Manager.mutex.
+func (w *worker) setPlan(next plan) {
+	switch {
+	case w.ctx == nil:
+		w.manager.group.Go(w.run)
+	case next == w.plan:
+		return
+	default:
+		w.cancel()
+	}
+	w.plan, w.isApplied = next, false
+	w.ctx, w.cancel = context.WithCancel(w.manager.ctx)
+}
+
+func (w *worker) run() {
+	m := w.manager
+	for delay := minRetryDelay; m.ctx.Err() == nil; {
+		m.mutex.Lock()
+		ctx, current := w.ctx, w.plan
+		m.mutex.Unlock()
+		w.replicaMutex.Lock()
+		err := w.applyPlan(ctx, current)
+		w.replicaMutex.Unlock()
+		var retry <-chan time.Time
+		if err != nil && ctx.Err() == nil {
+			m.config.Logger.Error("cannot open, leave or erase a dataset; retrying", "dataset", w.name, "error", err, "delay", delay)
+			retry, delay = time.After(delay), min(2*delay, maxRetryDelay)
+		} else {
+			delay = minRetryDelay
+		}
+		w.markApplied(ctx)
+		select {
+		case <-ctx.Done():
+		case <-retry:
+		}
+	}
+	w.replicaMutex.Lock()
+	defer w.replicaMutex.Unlock()
+	w.closeReplica()
+}
+
+// markApplied has no effect if the plan of ctx has been replaced.
+func (w *worker) markApplied(ctx context.Context) {
+	w.manager.mutex.Lock()
+	defer w.manager.mutex.Unlock()
+	w.isApplied = w.isApplied || ctx.Err() == nil
+	w.manager.publishChange()
+}
+
+func (w *worker) setHeld(held *Held) {
+	w.manager.mutex.Lock()
+	defer w.manager.mutex.Unlock()
+	w.held = held
+	w.manager.publishChange()
+}
+
+func (w *worker) applyPlan(ctx context.Context, p plan) error {
+	if isStored, err := w.isStored(); err != nil {
+		return err
+	} else if !isStored && p.rights.IsLeaving() {
+		return w.manager.reportDeparture(w.name, p.rights.LeavingSerial)
+	} else if !isStored && !p.rights.MayConnect() {
+		w.setHeld(nil)
+		return nil
+	}
+	held := Held{Name: w.name, Access: p.rights.Access, IsLeaving: p.rights.IsLeaving() || !p.rights.MayConnect()}
+	if held.Error = w.openReplica(); held.Error != nil {
+		w.setHeld(&held)
+		return held.Error
+	}
+	held.Replica = w.replica
+	if isErased, err := w.eraseIfUnneeded(ctx, p); isErased || err != nil {
+		if err == nil {
+			err = w.applyPlan(ctx, p)
+		}
+		return err
+	}
+	if w.replica == nil {
+		return nil
+	}
+	mode := Mode{IsConnected: p.rights.MayConnect(), IsWritable: p.rights.Access == statement.AccessWrite, IsUnlisted: p.isUnlisted}
+	mode.IsLeaving = p.rights.IsLeaving() && p.rights.Access == statement.AccessNone
+	w.startTurns(mode)
+	w.replica.SetMode(mode)
+	w.setHeld(&held)
+	if !p.rights.IsLeaving() || p.awaitsSave {
+		return nil
+	}
+	w.markApplied(ctx)
+	return w.leave(ctx, p)
+}
+
+// isStored is true for the default dataset only while that is open. It is closed only after its erasure.
+func (w *worker) isStored() (bool, error) {
+	if w.replica != nil {
+		return true, nil
+	}
+	return w.manager.config.Directory.IsStored(w.name)
+}
+
+func (w *worker) openReplica() (err error) {
+	if w.replica == nil {
+		w.manager.openSlots <- struct{}{}
+		w.replica, err = w.manager.config.Open(w.name)
+		<-w.manager.openSlots
+	}
+	return err
+}
+
+func (w *worker) closeReplica() {
+	w.setHeld(nil)
+	w.startTurns(Mode{})
+	if w.replica != nil {
+		w.replica.Close()
+		w.replica = nil
+	}
+}
+
+// eraseIfUnneeded erases a replica that cannot be handed over, and provably has nothing to lose. It closes a new dataset that awaits its descriptor.
+func (w *worker) eraseIfUnneeded(ctx context.Context, p plan) (isErased bool, err error) {
+	isDescribed := p.genesis != block.ID{}
+	if !isDescribed && p.rights.MayConnect() {
+		return false, nil
+	}
+	if !p.rights.MayConnect() {
+		w.replica.SetMode(Mode{})
+	}
+	content, err := w.replica.GetContent(ctx)
+	isNew := content.BlockCount == 1 && w.name != statement.DefaultDataset
+	switch {
+	case err != nil:
+		return false, nil //nolint:nilerr // The replica stays, and serves what it can.
+	case isNew && !isDescribed:
+		w.closeReplica()
+		return false, nil
+	case isNew && content.Genesis != p.genesis: // Another relay has created the dataset too.
+	case p.rights.MayConnect() || content.HasUnsentWrites:
+		return false, nil
+	case content.BlockCount == 0:
+	case w.manager.config.Self.IsRelay || !isDescribed || !p.hasGrant || content.HasWritten && !p.hasDeparted:
+		return false, nil
+	}
+	return true, w.erase()
+}
+
+func (w *worker) erase() error {
+	w.closeReplica()
+	if err := w.manager.config.Directory.Erase(w.name); err != nil {
+		return fmt.Errorf("erase: %w", err)
+	}
+	return nil
+}
+
+// leave erases before it reports. A directory without rights is therefore never one whose upload is known to be complete.
+func (w *worker) leave(ctx context.Context, p plan) error {
+	w.manager.config.Logger.Info("write access has ended; waiting until a relay has every block", "dataset", w.name)
+	if err := w.replica.HandOver(ctx); err != nil {
+		return err
+	}
+	if p.rights.Access == statement.AccessNone {
+		if err := w.erase(); err != nil {
+			return err
+		}
+	}
+	w.manager.config.Logger.Info("a relay has every block", "dataset", w.name, "erased", w.replica == nil)
+	return w.manager.reportDeparture(w.name, p.rights.LeavingSerial)
+}

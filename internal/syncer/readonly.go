@@ -1,0 +1,51 @@
+package syncer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/norvane/dagkv/internal/transfer"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// A read-only peer is served like any other, but nothing is fetched from it, and it counts as no copy of a block.
+// Its session never has offer.hasAnnouncement, so whatever waits for a peer's blocks or believes its answers passes it over.
+
+var errReadOnlyUpload = errors.New("the peer sends blocks, and its grant lets it only read")
+
+// handleReadOnly takes the messages with which a read-only peer would offer or vouch for blocks. It takes the mutex itself.
+func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled bool, err error) {
+	switch m := message.control.(type) {
+	case nil:
+		// A block that repairs or fills is one that this node has merged, and has asked for by its hash.
+		if f := message.fragment; f == nil || f.Purpose != transfer.PurposeRepair && f.Purpose != transfer.PurposeFill {
+			return true, errReadOnlyUpload
+		}
+	case *wire.Announce:
+		s.replica.mutex.Lock()
+		defer s.replica.mutex.Unlock()
+		isFirst := !s.hasReadOnlyAnnouncement
+		s.hasReadOnlyAnnouncement, s.offer.receivedAt = true, now
+		s.offer.latest = newAnnouncement(&wire.Announce{Digest: m.Digest, State: m.State, Epoch: m.Epoch, End: m.End, OwnHealth: m.OwnHealth})
+		s.recordDevice(now, isFirst)
+		return true, nil
+	case *wire.Counts, *wire.Heads, *wire.Pruned, *wire.Gaps, *wire.VerifyRequest:
+		return true, nil
+	}
+	return false, nil
+}
+
+// hasAnnounced reports whether the peer has accepted the session and described itself, also if it is read-only.
+func (s *Session) hasAnnounced() bool { return s.offer.hasAnnouncement || s.hasReadOnlyAnnouncement }
+
+// mayFetch reports whether blocks or state may be taken from the peer now.
+func (s *Session) mayFetch() bool {
+	return !s.peer.IsReadOnly && !s.replica.isUploadOnly && !s.replica.isDownloadPaused.Load()
+}
+
+// SetDownloadsPaused starts no fetch until it is undone. Unlike SetUploadOnly it keeps the sessions, and the peers go on announcing. It does not block.
+func (r *Replica) SetDownloadsPaused(isPaused bool) {
+	if r.isDownloadPaused.Swap(isPaused) != isPaused {
+		sendSignal(r.tickRequests)
+	}
+}
