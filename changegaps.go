@@ -18,7 +18,12 @@ const (
 // waitForFill returns once isMissing is false, or no connected peer can supply a block of a hole. onIdle is called while it waits.
 func (f *changeFeed) waitForFill(ctx context.Context, isMissing func() bool, onIdle func() error) error {
 	for isMissing() && f.run.replica.IsFillingHoles() {
+		hadTurn := f.hasTurn
+		f.releaseTurn() // A fill may take hours.
 		err := f.run.waitFor(ctx, f.run.replica.NextTick())
+		if err == nil && hadTurn {
+			err = f.acquireTurn(ctx)
+		}
 		if err == nil {
 			err = onIdle()
 		}

@@ -27,6 +27,9 @@ const relayProbeInterval = 2 * time.Second
 type ChangeOptions struct {
 	// Since is a Change.Cursor from any replica of the dataset, or CursorNow. Empty starts at the first block.
 	Since string
+	// Datasets, unless it is empty, interleaves the feeds of those of the node's datasets that it names, or with AllDatasets of all, later ones included.
+	// Since is then CursorNow or a DatasetCursors, and Limit applies to each dataset.
+	Datasets []string
 	// Prefix selects the operations by key. A block without any is not reported.
 	Prefix string
 	// Limit is the maximum block count. Zero means no limit.
@@ -43,6 +46,9 @@ type ChangeOptions struct {
 
 // Change is a block, a part of a gap, or a merged document, or else has only a Cursor.
 type Change struct {
+	// Dataset is set with ChangeOptions.Datasets. Each Cursor then concerns its dataset alone,
+	// unless Dataset is AllDatasets. Such a one resumes the whole feed; it comes last, and with Follow also first.
+	Dataset string
 	// Merged says that this has only one Operation, without Supersedes: the current merge of a document that the preceding block or gap has changed,
 	// with the version of its winner. So a mirror that keeps the greatest version of each key also replaces an equal one.
 	Merged bool
@@ -79,13 +85,16 @@ func (n *Node) Changes(ctx context.Context, options ChangeOptions) (iter.Seq2[Ch
 	if options.Limit < 0 {
 		return nil, fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
 	}
+	if len(options.Datasets) > 0 {
+		return n.streamDatasetChanges(ctx, options)
+	}
 	start := changeFeed{node: n, options: options, prefix: []byte(options.Prefix)}
 	if err := start.resolveCursor(ctx); err != nil {
 		return nil, err
 	}
 	return func(yield func(Change, error) bool) {
 		if !n.readBudget.changeFeeds.TryAcquire(1) {
-			yield(Change{}, fmt.Errorf("%w: %d change feeds are open, which is the limit", ErrBusy, n.readBudget.changeFeedCount))
+			yield(Change{}, n.newFeedLimitError())
 			return
 		}
 		defer n.readBudget.changeFeeds.Release(1)
@@ -97,6 +106,10 @@ func (n *Node) Changes(ctx context.Context, options ChangeOptions) (iter.Seq2[Ch
 	}, nil
 }
 
+func (n *Node) newFeedLimitError() error {
+	return fmt.Errorf("%w: %d change feeds are open, which is the limit", ErrBusy, n.readBudget.changeFeedCount)
+}
+
 var errIterationStopped = errors.New("the consumer has stopped the iteration")
 
 type changeFeed struct {
@@ -105,6 +118,9 @@ type changeFeed struct {
 	options ChangeOptions
 	prefix  []byte
 	yield   func(Change, error) bool
+	// turns, unless it is nil, has an element for each feed of a datasetFeeds that holds a pack.
+	turns   chan struct{}
+	hasTurn bool
 
 	cursor     changeCursor
 	traversal  *dag.Traversal
@@ -219,35 +235,63 @@ func (f *changeFeed) stream(ctx context.Context) error {
 // streamView yields the remaining blocks of view, up to the limit.
 func (f *changeFeed) streamView(ctx context.Context, view *store.View) error {
 	for !f.isAtLimit() {
-		var visit dag.Visit
-		err := f.repeatAfterPrune(ctx, func() (err error) {
-			visit, err = f.node.readNextVisit(ctx, f.run, f.traversal, view.End)
-			return err
-		})
-		switch {
-		case errors.Is(err, store.ErrPruned):
-			return errChangesPruned
-		case err != nil:
-		case visit.Hole != nil:
-			err = f.enterHole(ctx, *visit.Hole)
-		case visit.Source != nil:
-			// A repeated block revives a key whose purge is not repeated.
-			if f.traversal.MayListCoveredBlocks() && f.options.Gaps && view.Purges.Exist() {
-				f.cursor.needsReset = true
-			}
-			err = f.streamPack(ctx, visit)
-		case f.cursor.needsReset:
-			err = f.streamGap(ctx, store.Hole{}, store.Fill{})
-		default:
-			// The parents of an unstored block are unknown, so a gap leaves heads in the cursor that have a child.
-			f.cursor.moveToEnd(view)
-			return nil
-		}
-		if err != nil {
+		if isDone, err := f.streamNextVisit(ctx, view); isDone || err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// streamNextVisit yields one pack or one gap, or reports that view has none left.
+func (f *changeFeed) streamNextVisit(ctx context.Context, view *store.View) (isDone bool, err error) {
+	if err := f.acquireTurn(ctx); err != nil {
+		return false, err
+	}
+	defer f.releaseTurn()
+	var visit dag.Visit
+	err = f.repeatAfterPrune(ctx, func() (err error) {
+		visit, err = f.node.readNextVisit(ctx, f.run, f.traversal, view.End)
+		return err
+	})
+	switch {
+	case errors.Is(err, store.ErrPruned):
+		return false, errChangesPruned
+	case err != nil:
+		return false, err
+	case visit.Hole != nil:
+		return false, f.enterHole(ctx, *visit.Hole)
+	case visit.Source != nil:
+		// A repeated block revives a key whose purge is not repeated.
+		if f.traversal.MayListCoveredBlocks() && f.options.Gaps && view.Purges.Exist() {
+			f.cursor.needsReset = true
+		}
+		return false, f.streamPack(ctx, visit)
+	case f.cursor.needsReset:
+		return false, f.streamGap(ctx, store.Hole{}, store.Fill{})
+	}
+	// The parents of an unstored block are unknown, so a gap leaves heads in the cursor that have a child.
+	f.cursor.moveToEnd(view)
+	return true, nil
+}
+
+func (f *changeFeed) acquireTurn(ctx context.Context) error {
+	if f.turns == nil {
+		return nil
+	}
+	select {
+	case f.turns <- struct{}{}:
+		f.hasTurn = true
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *changeFeed) releaseTurn() {
+	if f.hasTurn {
+		f.hasTurn = false
+		<-f.turns
+	}
 }
 
 // waitForBlocks returns once the log has grown beyond view, or the cursor is due again.

@@ -14,8 +14,10 @@ import (
 
 // FleetDevice is what the relays know of one device. Its JSON form is a line of GET /v1/fleet.
 type FleetDevice struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
+	// Dataset is set only in a list of several datasets, which has a row for each that the device has connected to.
+	Dataset string `json:"dataset,omitzero"`
+	Name    string `json:"name"`
+	Role    string `json:"role"`
 	// Version is the device's release of dagkv.
 	Version string `json:"version"`
 	// IsConnected says that the device has a connection to some relay.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/apitoken"
+	"github.com/norvane/dagkv/internal/statement"
 )
 
 // TokenAccess is what an API token permits. Each level includes the lower ones, which its method Includes tests.
@@ -34,10 +35,7 @@ type TokenAuthorization = apitoken.Authorization
 
 const maxTokenDatasets = 1024
 
-var (
-	tokenNamePattern    = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN ._@-]{0,63}$`)
-	tokenDatasetPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
-)
+var tokenNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN ._@-]{0,63}$`)
 
 // CreateToken durably adds a token for the HTTP API of this node, and returns its secret. The node keeps only a digest of that. It ignores token.Time.
 func (n *Node) CreateToken(token Token) (secret string, err error) {
@@ -50,8 +48,8 @@ func (n *Node) CreateToken(token Token) (secret string, err error) {
 		return "", fmt.Errorf("%w: a token names at most %d datasets, not %d", ErrTooLarge, maxTokenDatasets, len(token.Datasets))
 	}
 	for _, name := range token.Datasets {
-		if !tokenDatasetPattern.MatchString(name) {
-			return "", fmt.Errorf("%w: dataset name %.80q does not match %s", ErrInvalid, name, tokenDatasetPattern)
+		if err := statement.ValidateDatasetName(name); err != nil {
+			return "", fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
 	token.Datasets, token.Time = slices.Compact(slices.Sorted(slices.Values(token.Datasets))), time.Now().UTC().Truncate(time.Second)

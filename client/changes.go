@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +24,14 @@ const maxQueryCursorBytes = 4 << 10
 // that a WaitTimeout of zero means 10 s. After a lost connection, resume from the last cursor.
 func (c *Client) Changes(ctx context.Context, selection dagkv.ChangeOptions, options ...Option) iter.Seq2[dagkv.Change, error] {
 	return func(yield func(dagkv.Change, error) bool) {
+		if len(selection.Datasets) > 0 && !slices.Equal(selection.Datasets, []string{dagkv.AllDatasets}) {
+			yield(dagkv.Change{}, fmt.Errorf("%w: over HTTP, ChangeOptions.Datasets can only be AllDatasets, which a token can limit", dagkv.ErrInvalid))
+			return
+		}
+		node := c
+		if len(selection.Datasets) > 0 {
+			node = c.Dataset(dagkv.AllDatasets)
+		}
 		request := buildScanCall("/v1/changes", dagkv.ScanOptions{Prefix: selection.Prefix, Limit: selection.Limit, Raw: selection.Raw}, options)
 		request.query.Set("follow", strconv.FormatBool(selection.Follow))
 		if selection.Gaps {
@@ -36,7 +45,7 @@ func (c *Client) Changes(ctx context.Context, selection dagkv.ChangeOptions, opt
 		} else {
 			withParameter("since", selection.Since)(request.query)
 		}
-		readLines(ctx, c, request, protocol.DecodeChanges)(yield)
+		readLines(ctx, node, request, protocol.DecodeChanges)(yield)
 	}
 }
 

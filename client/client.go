@@ -49,6 +49,8 @@ type Client struct {
 	baseURL, token string
 	// directoryID is set by NewFromDirectory.
 	directoryID string
+	// dataset is set by Dataset.
+	dataset *string
 	// lastTicket is that of the last response to a write. It saves the next write a round trip.
 	lastTicket atomic.Pointer[issuedTicket]
 }
@@ -118,7 +120,11 @@ func (c *Client) Close() { c.HTTPClient.CloseIdleConnections() }
 // StatusPageURL returns a link to the status page. Within the access of the client's token, it
 // shows the status, the fleet's devices and the names of conflicting keys, but no value. It ends with that token.
 func (c *Client) StatusPageURL() string {
-	return c.baseURL + "/?" + protocol.ViewTokenParameter + "=" + apitoken.DeriveViewSecret(c.token)
+	link := c.baseURL + "/?" + protocol.ViewTokenParameter + "=" + apitoken.DeriveViewSecret(c.token)
+	if c.dataset != nil {
+		link += "#" + url.PathEscape(*c.dataset)
+	}
+	return link
 }
 
 // Option modifies one call.
@@ -164,6 +170,8 @@ type call struct {
 	options               []Option
 	header                http.Header
 	body                  io.Reader
+	// isOfNode says that the call ignores the client's dataset, which the node may not hold.
+	isOfNode bool
 }
 
 // send returns the response whatever its status.
@@ -175,7 +183,14 @@ func (c *Client) send(ctx context.Context, call call) (*http.Response, error) {
 	for _, option := range call.options {
 		option(query)
 	}
-	target := c.baseURL + call.path
+	path := call.path
+	if !call.isOfNode {
+		var err error
+		if path, err = c.addDataset(path, query); err != nil {
+			return nil, err
+		}
+	}
+	target := c.baseURL + path
 	if len(query) > 0 {
 		target += "?" + query.Encode()
 	}

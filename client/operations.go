@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -21,7 +22,9 @@ func (c *Client) Status(ctx context.Context) (dagkv.Status, error) {
 // GetTime returns the node's clock, to the second. It is zero if a proxy has removed the Date header.
 func (c *Client) GetTime(ctx context.Context) (now time.Time, err error) {
 	readDate := func(header http.Header) { now, _ = http.ParseTime(header.Get("Date")) }
-	err = c.download(ctx, call{path: "/v1/status", onHeader: readDate}, io.Discard)
+	if err = c.download(ctx, call{path: "/v1/status", onAnyHeader: readDate}, io.Discard); errors.Is(err, dagkv.ErrUnknownDataset) {
+		return now, nil
+	}
 	return now, err
 }
 

@@ -10,6 +10,7 @@
 #       authorization: {credentials_file: /etc/prometheus/dagkv-token}
 #       static_configs: [{targets: ["127.0.0.1:7421"]}]
 #
+# An alert has the label "dataset", unless it concerns the default one.
 # Tablets are offline routinely, so no alert fires for a short absence of one.
 groups:
   - name: dagkv
@@ -48,7 +49,7 @@ groups:
           summary: "{{ $labels.instance }} is still joining or recovering. dagkv status gives the reason."
 
       - alert: DagkvRelayIsolated
-        expr: dagkv_connected_relays == 0 and on (instance) dagkv_fleet_relays > 1
+        expr: dagkv_connected_relays == 0 and on (instance, dataset) dagkv_fleet_relays > 1
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -102,25 +103,25 @@ groups:
         annotations:
           summary: "API requests fail on {{ $labels.instance }}. Its log has the errors."
 
-  # Every relay reports the whole fleet. The median gives one alert, and ignores a relay that is cut off.
+  # Every relay reports all devices of its datasets. The median gives one alert, and ignores a relay that is cut off.
   - name: dagkv-fleet
     rules:
       - alert: DagkvFleetRelayOffline
-        expr: quantile by (job) (0.5, dagkv_fleet_devices{condition="relay_offline"}) > 0
+        expr: quantile by (job, dataset) (0.5, dagkv_fleet_devices{condition="relay_offline"}) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "Relays that are offline: {{ $value }}. dagkv fleet status names them."
 
       - alert: DagkvFleetNeedsAttention
-        expr: quantile by (job, condition) (0.5, dagkv_fleet_devices{condition=~"fault|blocked|needs_upgrade|long_silent|far_behind"}) > 0
+        expr: quantile by (job, dataset, condition) (0.5, dagkv_fleet_devices{condition=~"fault|blocked|needs_upgrade|long_silent|far_behind"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Devices in the condition {{ $labels.condition }}: {{ $value }}. The status page says what to do."
 
       - alert: DagkvFleetOnlyCopy
-        expr: quantile by (job) (0.5, dagkv_fleet_offline_unreplicated_blocks) > 0
+        expr: quantile by (job, dataset) (0.5, dagkv_fleet_offline_unreplicated_blocks) > 0
         for: 4h
         labels: {severity: warning}
         annotations:
@@ -129,8 +130,8 @@ groups:
       # The comparison with a recent peak ignores tablets that are switched off one by one in the evening.
       - alert: DagkvFleetOutage
         expr: >-
-          quantile by (job) (0.5, dagkv_fleet_devices{condition="current"})
-          < 0.5 * quantile by (job) (0.5, max_over_time(dagkv_fleet_devices{condition="current"}[15m]))
+          quantile by (job, dataset) (0.5, dagkv_fleet_devices{condition="current"})
+          < 0.5 * quantile by (job, dataset) (0.5, max_over_time(dagkv_fleet_devices{condition="current"}[15m]))
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -2,7 +2,9 @@ openapi: 3.0.3
 info:
   title: dagkv HTTP API
   version: "1"
-  description: The API of one dagkv node. api.md explains the semantics.
+  description: >-
+    The API of one dagkv node. api.md explains the semantics.
+    Each /v1/X is also served as /v1/datasets/NAME/X, which is the same as the query parameter dataset=NAME.
 servers:
   - url: http://127.0.0.1:7421
 security:
@@ -11,6 +13,7 @@ security:
 paths:
   /v1/kv/{key}:
     parameters:
+      - $ref: "#/components/parameters/Dataset"
       - $ref: "#/components/parameters/Key"
     get:
       operationId: getValue
@@ -59,6 +62,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/StaleTicket"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -73,6 +77,7 @@ paths:
 
   /v1/documents/{key}:
     parameters:
+      - $ref: "#/components/parameters/Dataset"
       - $ref: "#/components/parameters/Key"
     get:
       operationId: getDocument
@@ -133,6 +138,7 @@ paths:
 
   /v1/versions/{key}:
     parameters:
+      - $ref: "#/components/parameters/Dataset"
       - $ref: "#/components/parameters/Key"
     get:
       operationId: listVersions
@@ -157,6 +163,8 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/kv:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: scanRecords
       summary: Stream records in key order, from one consistent view
@@ -175,11 +183,14 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/documents:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: scanDocuments
       summary: Stream the merged JSON objects in key order, from one consistent view. Other values are omitted.
@@ -197,12 +208,15 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/conflicts:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: scanConflicts
       summary: Stream the record of each key that has a conflict
@@ -210,6 +224,8 @@ paths:
       responses: *scanResponses
 
   /v1/staged:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: listStagedWrites
       summary: Stream the writes that wait for a missing block, in ascending order of versions
@@ -221,29 +237,41 @@ paths:
         "200":
           description: The blocks are removed. Those that a peer has merged are fetched again.
           content: {application/json: {schema: {type: object, required: [dropped_blocks], properties: {dropped_blocks: {type: integer}}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
 
   /v1/acknowledge-loss:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     post:
       operationId: acknowledgeLoss
       summary: End the health code lost_writes
       responses:
         "200": {description: The node reports no lost writes., content: {application/json: {schema: {type: object}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
 
   /v1/force-ready:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     post:
       operationId: forceReady
       summary: End the wait of a joining or recovering node. Reads may then return older values than before.
       responses:
         "200": {description: The node serves data., content: {application/json: {schema: {type: object}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/changes:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: listChanges
       summary: Stream every block since a cursor, each after its parents
@@ -264,6 +292,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/CursorExpired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
@@ -284,6 +313,7 @@ paths:
 
   /v1/history/{key}:
     parameters:
+      - $ref: "#/components/parameters/Dataset"
       - $ref: "#/components/parameters/Key"
     get:
       operationId: listKeyHistory
@@ -305,6 +335,8 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/revert:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     post:
       operationId: revertWrites
       summary: Write back the values that one device's writes superseded
@@ -333,12 +365,15 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/batch:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     post:
       operationId: applyBatch
       summary: Write several keys as one atomic block
@@ -361,6 +396,8 @@ paths:
       responses: *writeResponses
 
   /v1/import:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     post:
       operationId: importOperations
       summary: Stream operations in, one per line
@@ -378,6 +415,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/StaleTicket"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -385,6 +423,8 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/ticket:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: getTicket
       summary: Get a ticket, which keeps a delayed write from superseding a later one
@@ -394,11 +434,15 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/watch:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: watchChanges
       summary: Stream the current winner of each key that changes
@@ -420,12 +464,15 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/CursorExpired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/status:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: getStatus
       summary: Describe the node, in every state
@@ -435,10 +482,14 @@ paths:
           description: The status.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
 
   /v1/until-current:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: waitUntilCurrent
       summary: Wait until the node is current, and a connected peer has all its earlier data
@@ -452,10 +503,13 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
 
   /v1/status/conflicts:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: getConflictSummary
       summary: List up to 50 conflicting keys without values, from a cache
@@ -468,11 +522,15 @@ paths:
           description: The summary.
           content:
             application/json: {schema: {$ref: "#/components/schemas/ConflictSummary"}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/status/record:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: getRecordSummary
       summary: Describe a key for people, with its members, its conflicts and a page of its history
@@ -487,10 +545,13 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/status/unsent:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: getUnsentSummary
       summary: Count the operations in the blocks that no peer has confirmed
@@ -501,11 +562,15 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [operation_count, is_exact], properties: {operation_count: {type: integer}, is_exact: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/status/fleet:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: getFleetSummary
       summary: A verdict on the fleet, the devices that need attention first, and the chart of the status page
@@ -523,9 +588,12 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/fleet:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: listFleetDevices
       summary: List every device that any relay has seen, by name. A tablet answers not_relay.
@@ -540,9 +608,12 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/verify:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     post:
       operationId: verifyReplica
       summary: Check every checksum, hash and link, and the state against the blocks
@@ -561,11 +632,15 @@ paths:
                   damaged_blocks: {type: integer}
                   problem_count: {type: integer}
                   problems: {type: array, maxItems: 100, items: {type: string}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/backup:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: downloadBackup
       summary: Stream a consistent archive of the replica
@@ -574,12 +649,16 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": {description: The archive., content: {application/x-tar: {schema: {type: string, format: binary}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/history:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
     get:
       operationId: exportHistory
       summary: Stream the merged blocks as a CARv1 file; a replica with incomplete history answers 400
@@ -592,6 +671,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
     post:
@@ -603,6 +683,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/revocations:
@@ -644,6 +725,109 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/datasets:
+    get:
+      operationId: listDatasets
+      summary: List the datasets that the node holds and the token covers, in the order in which they catch up
+      responses:
+        "200":
+          description: The node's name and role, and its datasets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, datasets]
+                properties:
+                  name: {type: string}
+                  role: {type: string}
+                  datasets:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, access, status]
+                      properties:
+                        name: {type: string}
+                        access: {$ref: "#/components/schemas/DatasetAccess"}
+                        status: {$ref: "#/components/schemas/Status"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/status/datasets:
+    get:
+      operationId: getDatasetSummary
+      summary: List the datasets briefly, for the status page
+      security: *viewSecurity
+      responses:
+        "200":
+          description: The node's name and role, and for each dataset its name, access, health, lag_blocks and unreplicated_blocks.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, datasets]
+                properties: {name: {type: string}, role: {type: string}, datasets: {type: array, items: {type: object}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/datasets/{name}:
+    post:
+      operationId: createDataset
+      summary: Write the first block of a dataset on a relay, which holds it once a descriptor names that block
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The CID of the first block, also of a dataset that existed.
+          content:
+            application/json: {schema: {type: object, required: [genesis], properties: {genesis: {type: string}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/statements:
+    post:
+      operationId: addStatements
+      summary: Save and spread descriptors and grants that the fleet CA signed
+      requestBody:
+        required: true
+        content: {application/x-pem-file: {schema: {type: string}}}
+      responses:
+        "200": {description: "They are on stable storage, and the node's datasets follow them.", content: {application/json: {schema: {type: object}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/forward:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
+    post:
+      operationId: forwardKeys
+      summary: Copy the live versions under a prefix into another dataset of the node, while the request lasts
+      parameters:
+        - {name: prefix, in: query, required: true, description: Select the keys that start with this. It may be empty., schema: {type: string}}
+        - {name: to, in: query, required: true, description: The name of the destination., schema: {type: string}}
+        - {name: follow, in: query, description: Go on with later edits., schema: {type: boolean}}
+      responses:
+        "200":
+          description: One line after each commit, and with follow at least every 15 s.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [keys, versions, copied]
+                properties:
+                  keys: {type: integer, description: The keys that were compared.}
+                  versions: {type: integer, description: The versions that the destination lacked.}
+                  copied: {type: boolean, description: The destination has all keys that the node had at the start.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/tokens:
@@ -799,6 +983,7 @@ components:
 
   parameters:
     Key: {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8. No path cleaning applies.", schema: {type: string}}
+    Dataset: {name: dataset, in: query, description: "The name of the dataset, by default \"default\". The change feed and the fleet view also take * for all.", schema: {type: string}}
     Raw: {name: raw, in: query, description: "Give documents as they are stored, with their stamps and without a merge.", schema: {type: boolean}}
     Prefix: {name: prefix, in: query, description: Select the keys that start with this., schema: {type: string}}
     After: {name: after, in: query, description: Wait until the write with this position or CID is merged here., schema: {type: string}}
@@ -841,8 +1026,8 @@ components:
       content: &errorContent
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
     Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
-    Forbidden: {description: "The token lacks the access level, or is limited to other datasets.", content: *errorContent}
-    NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
+    Forbidden: {description: "The token lacks the access level, or is limited to other datasets, or the device may not write the dataset.", content: *errorContent}
+    NotFound: {description: "The key, the dataset or the path is absent. A read of a deleted key has an ETag.", content: *errorContent}
     StaleTicket:
       description: The write would supersede a version that is newer than its ticket.
       headers:
@@ -872,7 +1057,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid, not_relay, unauthorized, forbidden, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
+              enum: [invalid, not_relay, unauthorized, forbidden, not_found, unknown_dataset, unknown_path, method_not_allowed, cursor_expired, condition_failed,
                      too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage, outcome_unknown]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
@@ -967,10 +1152,11 @@ components:
         truncated: {type: boolean, description: "Only in a key's history. The node lacks a version that this one superseded, or cannot tell which it did."}
     Change:
       oneOf:
-        - {type: object, required: [cursor], properties: {cursor: {type: string}}}
+        - {type: object, required: [cursor], properties: {dataset: &changeDataset {type: string, description: "Only with dataset=*."}, cursor: {type: string}}}
         - type: object
           required: [block, author, time, operations]
           properties:
+            dataset: *changeDataset
             block: {type: string}
             author: {type: string}
             time: {type: string, format: date-time}
@@ -994,6 +1180,7 @@ components:
           description: A part of a gap, with live versions that missing blocks wrote.
           required: [gap, operations]
           properties:
+            dataset: *changeDataset
             gap: {type: boolean, enum: [true]}
             reset: {type: boolean, description: "The gap has every live version, and the keys that it omits are deleted."}
             operations: *changeOperations
@@ -1002,12 +1189,14 @@ components:
           description: A document with its concurrent patches merged, and the version of its winner. It replaces an equal version.
           required: [merged, operations]
           properties:
+            dataset: *changeDataset
             merged: {type: boolean, enum: [true]}
             operations: *changeOperations
     FleetDevice:
       type: object
       required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health, is_blocked, needs_upgrade, condition]
       properties:
+        dataset: {type: string, description: "Only with dataset=*."}
         name: {type: string}
         role: {type: string, enum: [relay, tablet]}
         version: {type: string, description: The device's release of dagkv.}
@@ -1059,6 +1248,7 @@ components:
             allOf:
               - $ref: "#/components/schemas/FleetCounts"
               - {type: object, required: [time], properties: {time: {type: string, format: date-time}}}
+    DatasetAccess: {type: string, enum: [read, write, leaving]}
     Token:
       type: object
       required: [name, access]

@@ -56,9 +56,11 @@ func NewOptions(dataDirectory, credentialsFile string) *Options {
 // AddPeer adds a seed address as host:port or wss://HOST/PATH.
 func (o *Options) AddPeer(address string) { o.peers = append(o.peers, address) }
 
-// Node is an open replica.
+// Node is an open replica of one dataset.
 type Node struct {
 	node *dagkv.Node
+	// opened is the Node that Open has returned.
+	opened *Node
 	// closing is done once Close is called.
 	closing    context.Context
 	startClose context.CancelFunc
@@ -85,8 +87,10 @@ func Open(options *Options) (*Node, error) {
 	if err != nil {
 		return nil, prefixErrorCode(err)
 	}
-	closing, startClose := context.WithCancel(context.Background())
-	return &Node{node: node, closing: closing, startClose: startClose}, nil
+	opened := &Node{node: node}
+	opened.opened = opened
+	opened.closing, opened.startClose = context.WithCancel(context.Background())
+	return opened, nil
 }
 
 // Restore seeds an empty data directory from the file that "dagkv backup" wrote on any device of the fleet.
@@ -101,7 +105,9 @@ func Restore(dataDirectory, backupFile string) error {
 
 // Close stops syncing, ends all subscriptions and releases the data directory.
 func (n *Node) Close() error {
-	n.startClose()
+	if n.startClose(); n != n.opened {
+		return nil
+	}
 	return prefixErrorCode(n.node.Close())
 }
 
@@ -111,17 +117,18 @@ func (n *Node) GetStatusJSON() (string, error) {
 	return string(data), prefixErrorCode(err)
 }
 
-// WaitUntilReady waits until a joining or recovering node serves data.
+// WaitUntilReady waits until a joining or recovering node serves data. On the Node that Open has returned, that is the default dataset, or else the first one.
 func (n *Node) WaitUntilReady(timeoutMilliseconds int64) error {
-	return callWithTimeout(timeoutMilliseconds, n.node.WaitUntilReady)
+	return callWithTimeout(timeoutMilliseconds, n.waitUntilReady)
 }
 
 // ForceReady makes a joining or recovering node serve at once. Its reads may then return older values than before.
 func (n *Node) ForceReady() error { return prefixErrorCode(n.node.ForceReady()) }
 
 // WaitUntilCurrent waits until the node has its peers' writes, and a peer has this device's. A background sync can end then.
+// On the Node that Open has returned, it waits for all datasets.
 func (n *Node) WaitUntilCurrent(timeoutMilliseconds int64) error {
-	return callWithTimeout(timeoutMilliseconds, n.node.WaitUntilCurrent)
+	return callWithTimeout(timeoutMilliseconds, n.waitUntilCurrent)
 }
 
 // WaitForPosition waits until the write with the position of a WriteResult from any device is merged here. It works offline.

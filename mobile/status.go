@@ -27,9 +27,10 @@ type Status struct {
 	Progress, SecondsLeft float64
 }
 
-// GetStatus returns the present status. It answers in every state, and reads nothing from disk.
+// GetStatus returns the present status. It answers in every state, and reads nothing from disk. On the Node that Open has
+// returned it covers all datasets: it has the worst health and the sums of the counts, and IsReady follows WaitUntilReady.
 func (n *Node) GetStatus() *Status {
-	status := n.node.Status()
+	status := n.getStatus()
 	return &Status{
 		IsReady:    status.State == dagkv.StateReady,
 		HealthCode: string(status.Health.Code), Severity: string(status.Health.Severity), Message: status.Health.Message, Action: status.Health.Action,

@@ -19,7 +19,7 @@ func newChangesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "changes [PREFIX]",
 		Short: "Print every write since a cursor, as JSON Lines",
-		Long:  "Print one JSON line per block, each after its parents, and then a cursor. Every write appears once,\nalso one that lost a conflict. The cursor resumes the feed on any node that has the later history.\nA line with \"merged\": true has a document with its concurrent patches, and replaces an equal version.",
+		Long:  "Print one JSON line per block, each after its parents, and then a cursor. Every write appears once,\nalso one that lost a conflict. The cursor resumes the feed on any node that has the later history.\nA line with \"merged\": true has a document with its concurrent patches, and replaces an equal version.\nWith --dataset '*' it covers all datasets of the node, and each line names its own.",
 		Args:  acceptArgumentOrFlag("prefix"),
 	}
 	var selection dagkv.ChangeOptions
@@ -68,6 +68,8 @@ type changePrinter struct {
 	// hasStarted says that the node has answered. A failure before that is not retried.
 	hasStarted bool
 	isAtLimit  bool
+	// cursors has the last printed cursor of each dataset, in a feed of all datasets.
+	cursors dagkv.DatasetCursors
 }
 
 func (p *changePrinter) run(ctx context.Context) error {
@@ -105,28 +107,41 @@ func isPermanentFeedError(err error) bool {
 // printFeed returns the error of the stream, which may be retried, or that of the output.
 // A followed feed prints lines only with their cursor, since the next connection repeats the others.
 func (p *changePrinter) printFeed(ctx context.Context, node *client.Client) (streamError, outputError error) {
-	var held [][]byte
+	// A cursor covers only the lines of its dataset.
+	held := map[string][]byte{}
 	var heldBytes, blockCount int
+	if p.cursors != nil {
+		p.selection.Since = p.cursors.String()
+	}
 	isInGap := false
 	for change, err := range node.Changes(ctx, p.selection, p.options...) {
 		if err != nil {
 			return err, nil
 		}
-		line := append(protocol.StreamChange(nil, change, protocol.KeepBuffer), '\n')
-		p.hasStarted, held, heldBytes = true, append(held, line), heldBytes+len(line)
+		lines := append(protocol.StreamChange(held[change.Dataset], change, protocol.KeepBuffer), '\n')
+		p.hasStarted, heldBytes, held[change.Dataset] = true, heldBytes+len(lines)-len(held[change.Dataset]), lines
 		if change.Cursor == "" && !change.Merged && (!change.Gap || !isInGap) {
 			blockCount++
 		}
 		if isInGap = change.Gap || isInGap && change.Merged; p.selection.Follow && change.Cursor == "" && heldBytes < maxHeldChangeBytes {
 			continue
 		}
-		for _, line := range held {
-			if err := p.session.output.printJSONLine(line); err != nil {
+		if err := p.session.output.printJSONLine(lines); err != nil {
+			return nil, err
+		}
+		delete(held, change.Dataset)
+		if heldBytes -= len(lines); change.Cursor == "" {
+			continue
+		}
+		if change.Dataset == dagkv.AllDatasets {
+			if p.cursors, err = dagkv.ParseDatasetCursors(change.Cursor); err != nil {
 				return nil, err
 			}
-		}
-		if held, heldBytes = held[:0], 0; change.Cursor == "" {
-			continue
+		} else if change.Dataset != "" {
+			if p.cursors == nil {
+				p.cursors = dagkv.DatasetCursors{}
+			}
+			p.cursors[change.Dataset] = change.Cursor
 		}
 		if p.selection.Since = change.Cursor; p.selection.Limit > 0 {
 			p.selection.Limit -= blockCount

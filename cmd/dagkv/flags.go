@@ -80,12 +80,43 @@ type session struct {
 	*client.Client
 	output    *printer
 	arguments []string
+	// dataset is the value of --dataset, or empty.
+	dataset string
 	// newClient resolves the node's address again, since a restart may change it.
 	newClient func() (*client.Client, error)
 }
 
-// newClientCommand gives command the flags --api, --data and --json, and runs it against the node that they select.
+// newClientCommand is newNodeCommand with the flag --dataset.
 func newClientCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
+	dataset := command.Flags().String("dataset", dagkv.DefaultDataset, "`name` of the dataset")
+	return newNodeCommand(command, func(ctx context.Context, session *session) error {
+		// An empty name is refused, since an unset shell variable must not select the default dataset.
+		if command.Flags().Changed("dataset") {
+			if err := validateDatasetSelection(*dataset); err != nil {
+				return fmt.Errorf("--dataset: %w", err)
+			}
+			session = session.withDataset(*dataset)
+		}
+		return run(ctx, session)
+	})
+}
+
+// withDataset returns a copy of s whose calls concern the dataset name.
+func (s *session) withDataset(name string) *session {
+	selected := *s
+	selected.Client, selected.dataset = s.Dataset(name), name
+	selected.newClient = func() (*client.Client, error) {
+		node, err := s.newClient()
+		if err != nil {
+			return nil, err
+		}
+		return node.Dataset(name), nil
+	}
+	return &selected
+}
+
+// newNodeCommand gives command the flags --api, --data and --json, and runs it against the node that they select.
+func newNodeCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
 	flags := command.Flags()
 	address := flags.String("api", protocol.DefaultAPIAddress, "`address` of the node's HTTP API; the token comes from "+tokenVariable)
 	dataDirectory := flags.String("data", "", "data `directory` of a local node, which supplies its address and token")

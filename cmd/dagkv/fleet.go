@@ -19,11 +19,11 @@ const maxRevocationsPerRequest = 10_000
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fleet",
-		Short: "Create the fleet CA, and enroll, revoke and list devices",
+		Short: "Create the fleet CA and datasets, and enroll, grant, revoke and list devices",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newFleetInitCommand(), newFleetEnrollCommand(), newFleetRevokeCommand(), newFleetStatusCommand())
+	command.AddCommand(newFleetInitCommand(), newFleetEnrollCommand(), newFleetRevokeCommand(), newFleetDatasetCommand(), newFleetGrantCommand(), newFleetStatusCommand())
 	return command
 }
 
@@ -51,7 +51,7 @@ func newFleetRevokeCommand() *cobra.Command {
 	}
 	names := command.Flags().StringArray("name", nil, "`name` of the device; may be repeated")
 	requireFlags(command, "name")
-	return newClientCommand(command, func(ctx context.Context, session *session) error {
+	return newNodeCommand(command, func(ctx context.Context, session *session) error {
 		fleet, err := identity.OpenFleet(session.arguments[0])
 		if err != nil {
 			return err
@@ -62,7 +62,7 @@ func newFleetRevokeCommand() *cobra.Command {
 				return err
 			}
 		}
-		status, err := fetchStatus(ctx, session)
+		status, err := describeNode(ctx, session)
 		if err != nil {
 			return err
 		}
@@ -87,7 +87,8 @@ func newFleetRevokeCommand() *cobra.Command {
 			isConfirmed = isConfirmed && isBatchConfirmed
 		}
 		const advice = "; repeat the command on a connected node"
-		if !isConfirmed && slices.ContainsFunc(status.Peers, func(peer dagkv.PeerStatus) bool { return peer.Connected && !slices.Contains(*names, peer.Name) }) {
+		isOtherPeer := func(peer dagkv.PeerStatus) bool { return peer.Connected && !slices.Contains(*names, peer.Name) }
+		if !isConfirmed && slices.ContainsFunc(status.Datasets, func(held dagkv.DatasetStatus) bool { return slices.ContainsFunc(held.Status.Peers, isOtherPeer) }) {
 			printWarning("no peer of %s has confirmed this, so the rest of the fleet may not have learned of it"+advice, status.Name)
 		} else if !isConfirmed {
 			printWarning("%s has no other peer connected, so the rest of the fleet has not learned of this"+advice, status.Name)

@@ -21,7 +21,8 @@ func newFleetStatusCommand() *cobra.Command {
 		Use:   "status [--stale DURATION]",
 		Short: "List every device of the fleet, as any relay knows it",
 		Long: `List every device that any relay has seen. A terminal gets a table, with the devices that need
-attention first, and a verdict. A pipe, a file or --json gets JSON Lines, sorted by name.`,
+attention first, and a verdict. A pipe, a file or --json gets JSON Lines, sorted by name.
+Without --dataset it covers all datasets of the relay. The table then has each device's worst condition.`,
 		Args: requireArguments(0, 0),
 	}
 	minSilence := command.Flags().Duration("stale", 0, "list only the disconnected devices that have been silent for at least this `duration`")
@@ -33,6 +34,15 @@ attention first, and a verdict. A pipe, a file or --json gets JSON Lines, sorted
 		}
 		ctx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
 		defer cancel()
+		if session.dataset == "" {
+			node, err := describeNode(ctx, session)
+			if err != nil {
+				return err
+			}
+			if len(node.Datasets) != 1 || node.Datasets[0].Name != dagkv.DefaultDataset {
+				session = session.withDataset(dagkv.AllDatasets)
+			}
+		}
 		devices, err := session.Fleet(ctx, options...)
 		if err != nil {
 			return err
@@ -46,7 +56,7 @@ attention first, and a verdict. A pipe, a file or --json gets JSON Lines, sorted
 
 // printFleetTable prints the verdict last, where a long table does not scroll it away. A filtered list has none.
 func printFleetTable(output io.Writer, devices []dagkv.FleetDevice, isFiltered bool, now time.Time) error {
-	assessed := fleetview.AssessDevices(devices)
+	assessed := fleetview.KeepMostUrgent(fleetview.AssessDevices(devices))
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(assessed) > 0 {
 		printTableRow(table, "DEVICE", "ROLE", "STATUS", "LAST HEARD", "BEHIND", "UNSENT", "RELAY", "VERSION")
@@ -57,7 +67,11 @@ func printFleetTable(output io.Writer, devices []dagkv.FleetDevice, isFiltered b
 		if !device.IsConnected {
 			unsent += " when last heard"
 		}
-		printTableRow(table, device.Name, device.Role, device.Label, formatLastContact(device.FleetDevice, now),
+		label := device.Label
+		if device.Dataset != "" && device.Severity != dagkv.SeverityOK {
+			label += " (" + device.Dataset + ")"
+		}
+		printTableRow(table, device.Name, device.Role, label, formatLastContact(device.FleetDevice, now),
 			device.LagBlocks, unsent, device.Relay, device.Version)
 	}
 	if !isFiltered {

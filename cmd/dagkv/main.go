@@ -85,6 +85,8 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 	)
 	addCommandGroup(root, "Operate a node:",
 		newStatusCommand(),
+		newDatasetsCommand(),
+		newForwardCommand(),
 		newTokenCommand(),
 		newSyncModeCommand(),
 		newNetworkChangedCommand(),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -39,25 +40,87 @@ func newStatusCommand() *cobra.Command {
 			ctx, cancel = context.WithDeadline(ctx, time.Now().Add(*timeout).Add(timeoutGracePeriod))
 			defer cancel()
 		}
-		status, err := fetchStatus(ctx, session)
-		if err == nil && *untilCurrent {
-			status, err = waitUntilCurrent(ctx, session, status, *timeout)
-		}
+		datasets, err := collectStatuses(ctx, session, *untilCurrent, *timeout)
 		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			return fmt.Errorf("--timeout %s has passed without an answer; the node may be paused or overloaded", *timeout)
 		} else if err != nil {
 			return err
 		}
-		if session.output.asJSON {
-			return session.output.printJSON(status)
-		}
-		fmt.Fprintln(session.output, formatHealthLine(status))
-		fmt.Fprintf(session.output, "Status page: %s\n", session.StatusPageURL())
-		if *verbose {
-			return printStatusDetails(session.output, status)
-		}
-		return nil
+		return printStatuses(session, datasets, *verbose)
 	})
+}
+
+// listSelectedDatasets returns the dataset of --dataset, or else all of the node, the default one first.
+func listSelectedDatasets(ctx context.Context, session *session) ([]dagkv.DatasetStatus, error) {
+	if session.dataset != "" && session.dataset != dagkv.AllDatasets {
+		status, err := fetchStatus(ctx, session)
+		return []dagkv.DatasetStatus{{Name: session.dataset, Status: status}}, err
+	}
+	node, err := describeNode(ctx, session)
+	if err == nil && len(node.Datasets) == 0 {
+		err = fmt.Errorf("%s holds no dataset that this token covers; see \"dagkv fleet grant\"", node.Name)
+	}
+	if index := slices.IndexFunc(node.Datasets, func(held dagkv.DatasetStatus) bool { return held.Name == dagkv.DefaultDataset }); index > 0 {
+		node.Datasets = slices.Concat(node.Datasets[index:index+1], node.Datasets[:index], node.Datasets[index+1:])
+	}
+	return node.Datasets, err
+}
+
+// collectStatuses with untilCurrent also awaits a dataset that is granted meanwhile. One that is left has no unsent write.
+func collectStatuses(ctx context.Context, session *session, untilCurrent bool, timeout time.Duration) ([]dagkv.DatasetStatus, error) {
+	current, deadline := map[string]dagkv.Status{}, time.Now().Add(timeout)
+	for {
+		datasets, err := listSelectedDatasets(ctx, session)
+		if err != nil || !untilCurrent {
+			return datasets, err
+		}
+		isComplete := true
+		for i := range datasets {
+			held := &datasets[i]
+			if status, isCurrent := current[held.Name]; isCurrent {
+				held.Status = status
+				continue
+			}
+			if isComplete = false; timeout > 0 && len(current) > 0 {
+				timeout = max(time.Until(deadline).Round(time.Millisecond), time.Millisecond)
+			}
+			selected := session
+			if held.Name != dagkv.DefaultDataset || session.dataset != "" {
+				selected = session.withDataset(held.Name)
+			}
+			current[held.Name], err = waitUntilCurrent(ctx, selected, held.Status, timeout)
+			switch {
+			case err == nil, errors.Is(err, dagkv.ErrUnknownDataset) && session.dataset != held.Name:
+			case len(datasets) > 1:
+				return nil, fmt.Errorf("dataset %s: %w", held.Name, err)
+			default:
+				return nil, err
+			}
+		}
+		if isComplete {
+			return datasets, nil
+		}
+	}
+}
+
+// printStatuses prints only the first status as JSON, so that the output stays one object.
+func printStatuses(session *session, datasets []dagkv.DatasetStatus, isVerbose bool) error {
+	if session.output.asJSON {
+		return session.output.printJSON(datasets[0].Status)
+	}
+	for i := range datasets {
+		if held := &datasets[i]; len(datasets) > 1 || held.Name != dagkv.DefaultDataset {
+			fmt.Fprintf(session.output, "%s: ", escapeText(held.Name))
+		}
+		fmt.Fprintln(session.output, formatHealthLine(datasets[i].Status))
+	}
+	fmt.Fprintf(session.output, "Status page: %s\n", session.StatusPageURL())
+	for i := 0; i < len(datasets) && isVerbose; i++ {
+		if err := printStatusDetails(session.output, datasets[i].Name, datasets[i].Status); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func fetchStatus(ctx context.Context, session *session) (dagkv.Status, error) {
@@ -108,7 +171,7 @@ func formatHealthLine(status dagkv.Status) string {
 	return escapeText(strings.TrimSpace(fmt.Sprintf("%s %s: %s. %s", status.Name, verdict, status.Health.Message, status.Health.Action)))
 }
 
-func printStatusDetails(output io.Writer, status dagkv.Status) error {
+func printStatusDetails(output io.Writer, dataset string, status dagkv.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printRow := func(cells ...any) { printTableRow(table, cells...) }
 	printRow()
@@ -116,7 +179,7 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	if !status.CertificateExpiryTime.IsZero() {
 		printRow("Certificate", "expires at "+status.CertificateExpiryTime.Format(time.RFC3339))
 	}
-	printRow("Dataset", status.Dataset)
+	printRow("Dataset", dataset+", "+string(status.Dataset))
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
 	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated, %d unconfirmed",
 		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks, status.UnconfirmedBlocks))

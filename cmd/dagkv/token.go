@@ -43,7 +43,7 @@ Each level includes the ones above it:
 	command.Flags().StringVar((*string)(&token.Access), "access", "", "access `level`: metrics, read, write or admin")
 	command.Flags().StringArrayVar(&token.Datasets, "dataset", nil, "limit the token to the dataset with this `name`; may be repeated")
 	requireFlags(command, "name", "access")
-	return newClientCommand(command, func(ctx context.Context, session *session) error {
+	return newNodeCommand(command, func(ctx context.Context, session *session) error {
 		secret, err := session.CreateToken(ctx, token)
 		if isOutcomeUnknown(err) {
 			return fmt.Errorf("%w; if \"dagkv token list\" shows %q, revoke it and create it again", err, token.Name)
@@ -56,7 +56,7 @@ Each level includes the ones above it:
 
 func newTokenListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the API tokens of a running node, without their secrets", Args: requireArguments(0, 0)}
-	return newClientCommand(command, func(ctx context.Context, session *session) error {
+	return newNodeCommand(command, func(ctx context.Context, session *session) error {
 		tokens, err := session.ListTokens(ctx)
 		if err != nil {
 			return err
@@ -77,7 +77,7 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke --name NAME", Short: "Revoke an API token, and end its open requests", Args: requireArguments(0, 0)}
 	name := command.Flags().String("name", "", "`name` of the token")
 	requireFlags(command, "name")
-	return newClientCommand(command, func(ctx context.Context, session *session) error {
+	return newNodeCommand(command, func(ctx context.Context, session *session) error {
 		if err := session.RevokeToken(ctx, *name); err != nil {
 			return err
 		}

@@ -14,9 +14,6 @@ import (
 // accessPublic is the level of an endpoint that needs no token. No token passes an endpoint without a level.
 const accessPublic dagkv.TokenAccess = "public"
 
-// defaultDataset is the name of the dataset of the paths under /v1/.
-const defaultDataset = "default"
-
 var (
 	errNoToken = protocol.Errorf(protocol.ErrUnauthorized,
 		`missing or incorrect token: send "Authorization: Bearer TOKEN", or open the status page URL that "dagkv status" prints`)
@@ -57,10 +54,14 @@ func (x *exchange) authorize(matched *route, required dagkv.TokenAccess) error {
 		return protocol.Errorf(dagkv.ErrForbidden, "%s %s needs %s access, and token %q has %s access", x.request.Method, matched.pattern, required, token.Name, token.Access)
 	case matched.traits&ofNode != 0 && len(token.Datasets) > 0:
 		return protocol.Errorf(dagkv.ErrForbidden, "%s concerns the whole node, and token %q is limited to some datasets", matched.pattern, token.Name)
-	case matched.traits&ofDataset != 0 && !token.Covers(defaultDataset):
-		return protocol.Errorf(dagkv.ErrForbidden, "token %q is not valid for dataset %q", token.Name, defaultDataset)
+	case x.dataset != "" && x.dataset != dagkv.AllDatasets && !token.Covers(x.dataset):
+		return newUncoveredError(token, x.dataset)
 	}
 	return nil
+}
+
+func newUncoveredError(token dagkv.Token, dataset string) error {
+	return protocol.Errorf(dagkv.ErrForbidden, "token %q is not valid for dataset %.80q", token.Name, dataset)
 }
 
 func (x *exchange) isRevoked() bool {

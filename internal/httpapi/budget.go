@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -142,15 +141,16 @@ func withLease(pool *budget.Pool, size int64, handler handlerFunc) handlerFunc {
 	}
 }
 
-func (s *Server) getWithSlot(ctx context.Context, key string, isRaw bool) (dagkv.Record, error) {
+func (s *Server) getWithSlot(x *exchange, key string, isRaw bool) (dagkv.Record, error) {
+	ctx := x.request.Context()
 	if err := s.readSlots.Acquire(ctx, 1); err != nil {
 		return dagkv.Record{}, err
 	}
 	defer s.readSlots.Release(1)
 	if isRaw {
-		return s.node.GetRaw(ctx, key)
+		return x.node.GetRaw(ctx, key)
 	}
-	return s.node.Get(ctx, key)
+	return x.node.Get(ctx, key)
 }
 
 // reserveValue returns a lease for *record, of the size that measure gives for the length of its value. When the budget is
@@ -166,7 +166,7 @@ func (s *Server) reserveValue(x *exchange, record *dagkv.Record, isRaw bool, mea
 		*record = dagkv.Record{}
 		return nil, err
 	}
-	*record, err = s.getWithSlot(x.request.Context(), record.Key, isRaw)
+	*record, err = s.getWithSlot(x, record.Key, isRaw)
 	lease.Resize(measure(len(record.Value)))
 	return lease, err
 }

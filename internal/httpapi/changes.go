@@ -43,8 +43,14 @@ func (s *Server) streamChanges(x *exchange, since string) error {
 	}
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
-	changes, err := s.node.Changes(ctx, dagkv.ChangeOptions{
-		Since: since, Prefix: x.query.Get("prefix"), Limit: limit, Follow: follows && x.request.Method != http.MethodHead,
+	var datasets []string
+	if x.dataset == dagkv.AllDatasets {
+		if datasets = x.authorization.Datasets; len(datasets) == 0 {
+			datasets = []string{dagkv.AllDatasets}
+		}
+	}
+	changes, err := x.node.Changes(ctx, dagkv.ChangeOptions{
+		Datasets: datasets, Since: since, Prefix: x.query.Get("prefix"), Limit: limit, Follow: follows && x.request.Method != http.MethodHead,
 		Gaps: acceptsGaps, Raw: isRaw, WaitTimeout: max(timeout, time.Nanosecond),
 	})
 	if err != nil {
@@ -75,20 +81,14 @@ func (s *Server) handleKeyHistory(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return streamLines(x, s.node.History(x.request.Context(), key, options), func(buffer []byte, version dagkv.KeyVersion, flush protocol.FlushFunc) ([]byte, int) {
+	return streamLines(x, x.node.History(x.request.Context(), key, options), func(buffer []byte, version dagkv.KeyVersion, flush protocol.FlushFunc) ([]byte, int) {
 		return protocol.StreamVersion(buffer, version, flush), len(version.Value)
 	})
 }
 
 func (s *Server) handleRevert(x *exchange) error {
 	options := dagkv.RevertOptions{Author: x.query.Get("author"), Prefix: x.query.Get("prefix")}
-	// Ignoring a dry_run or a prefix in the body would undo writes that the client meant to keep.
-	err := s.withControlBody(func(_ *exchange, body []byte) error {
-		if text := strings.TrimSpace(string(body)); text != "" && text != "{}" {
-			return protocol.Errorf(dagkv.ErrInvalid, "POST /v1/revert takes no body; author, since, prefix and dry_run are query parameters")
-		}
-		return nil
-	})(x)
+	err := s.requireEmptyBody(x)
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (s *Server) handleRevert(x *exchange) error {
 	}
 	x.Header().Set("Content-Type", contentTypeJSONLines)
 	writer := &chunkWriter{exchange: x}
-	for result, err := range s.node.Revert(ctx, options) {
+	for result, err := range x.node.Revert(ctx, options) {
 		if err != nil {
 			if len(writer.chunk) > 0 {
 				writer.flush(writer.chunk) // These lines report saved writes.

@@ -54,7 +54,7 @@ type conflictCache struct {
 }
 
 func (s *Server) handleConflictSummary(x *exchange) error {
-	body, err := s.conflictCache.getSummary(x.request.Context(), conflictQuery{s.node, strings.ToLower(x.query.Get("search")), x.query.Get("start_after")})
+	body, err := s.conflictCache.getSummary(x.request.Context(), conflictQuery{x.node, strings.ToLower(x.query.Get("search")), x.query.Get("start_after")})
 	if err == nil {
 		x.writeBody(http.StatusOK, contentTypeJSON, body)
 	}

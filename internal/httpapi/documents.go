@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"strconv"
@@ -41,7 +40,7 @@ func (s *Server) handleGetDocument(x *exchange) error {
 // The lease is nil for a small document.
 func (s *Server) getDocumentWithLease(x *exchange, key string, listsConflicts bool) (dagkv.Document, *budget.Lease, error) {
 	readBody := func() (dagkv.Document, error) {
-		document, err := s.getDocumentWithSlot(x.request.Context(), key)
+		document, err := s.getDocumentWithSlot(x, key)
 		if listsConflicts && err == nil {
 			document.Value = protocol.EncodeDocumentWithConflicts(document)
 		}
@@ -66,12 +65,13 @@ func (s *Server) getDocumentWithLease(x *exchange, key string, listsConflicts bo
 	return document, lease, err
 }
 
-func (s *Server) getDocumentWithSlot(ctx context.Context, key string) (dagkv.Document, error) {
+func (s *Server) getDocumentWithSlot(x *exchange, key string) (dagkv.Document, error) {
+	ctx := x.request.Context()
 	if err := s.readSlots.Acquire(ctx, 1); err != nil {
 		return dagkv.Document{}, err
 	}
 	defer s.readSlots.Release(1)
-	return s.node.GetDocument(ctx, key)
+	return x.node.GetDocument(ctx, key)
 }
 
 func (s *Server) handleScanDocuments(x *exchange) error {
@@ -79,7 +79,7 @@ func (s *Server) handleScanDocuments(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	documents := s.node.ScanDocuments(x.request.Context(), options)
+	documents := x.node.ScanDocuments(x.request.Context(), options)
 	return streamLines(x, documents, func(buffer []byte, document dagkv.Document, flush protocol.FlushFunc) ([]byte, int) {
 		return protocol.StreamDocument(buffer, document, flush), len(document.Value)
 	})
@@ -98,7 +98,7 @@ func (s *Server) handlePatchDocument(x *exchange) error {
 	}
 	if operation.Replace = x.query["replace"]; tags != nil {
 		// This read only selects one of the tags. The node checks its versions again under the commit lock.
-		current, err := s.getDocumentWithSlot(x.request.Context(), operation.Key)
+		current, err := s.getDocumentWithSlot(x, operation.Key)
 		if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 			return err
 		}

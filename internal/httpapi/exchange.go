@@ -35,7 +35,10 @@ type exchange struct {
 	request    *http.Request
 	query      url.Values
 	// parameter is the decoded remainder of the path: a key or a profile name.
-	parameter    string
+	parameter string
+	// dataset is the request's, dagkv.AllDatasets, or empty if it concerns the whole node. node is that of the dataset, or else Server.node.
+	dataset      string
+	node         *dagkv.Node
 	writeTimeout time.Duration
 	// arrivalTicket is the ticket of a write whose client supplies none.
 	arrivalTicket dagkv.Ticket

@@ -22,6 +22,7 @@ func (s *Server) ListEndpoints() []string {
 
 // FindPattern returns the pattern of the route that serves path.
 func (s *Server) FindPattern(path string) string {
+	_, path = splitDatasetPath(path)
 	matched, _ := s.matchRoute(path)
 	return matched.pattern
 }
@@ -58,7 +59,9 @@ func (s *Server) ExhaustWaitingSlots() func() {
 func (s *Server) CountEvictions() int64 { return s.evictionCount.Load() }
 
 // ReplaceFleet makes the server read its device table from getFleet. Call it before Serve.
-func (s *Server) ReplaceFleet(getFleet func() ([]dagkv.FleetDevice, error)) { s.getFleet = getFleet }
+func (s *Server) ReplaceFleet(getFleet func() ([]dagkv.FleetDevice, error)) {
+	s.getFleet = func(*dagkv.Node) ([]dagkv.FleetDevice, error) { return getFleet() }
+}
 
 // ExhaustRetainedBudget takes all of the budget for waiting requests, and returns nil if a request holds a part of it.
 func (s *Server) ExhaustRetainedBudget() *budget.Lease {

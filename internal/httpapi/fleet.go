@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -22,7 +23,7 @@ func (s *Server) handleFleet(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	devices, err := s.getFleet()
+	devices, err := s.listFleet(x)
 	if err != nil {
 		return err
 	}
@@ -65,29 +66,62 @@ func (s *Server) handleFleetSummary(x *exchange) error {
 		return err
 	}
 	now := time.Now()
-	devices, err := s.assessFleet()
+	rows, err := s.listFleet(x)
 	if err != nil {
 		return err
 	}
+	devices := fleetview.KeepMostUrgent(fleetview.AssessDevices(rows))
 	verdict := fleetview.DeriveVerdict(devices)
 	condition := dagkv.Condition(x.query.Get("condition"))
 	if condition != "" && !slices.Contains(fleetview.Conditions, condition) {
 		return protocol.Errorf(dagkv.ErrInvalid, "condition %.40q is not one of %v", condition, fleetview.Conditions)
 	}
 	devices = fleetview.FilterDevices(devices, x.query.Get("name"), condition)
-	summary := fleetSummary{
-		Verdict: verdict, Devices: devices, MatchCount: len(devices),
-		History: append(s.fleetHistory.List(now, window), fleetview.Sample{Time: now, Counts: verdict.Counts}),
+	summary := fleetSummary{Verdict: verdict, Devices: devices, MatchCount: len(devices)}
+	// The history is that of all datasets together.
+	if names := s.listDatasets(dagkv.Token{}); x.dataset == dagkv.AllDatasets && len(x.authorization.Datasets) == 0 || slices.Equal(names, []string{x.dataset}) {
+		summary.History = s.fleetHistory.List(now, window)
 	}
+	summary.History = append(summary.History, fleetview.Sample{Time: now, Counts: verdict.Counts})
 	if limit > 0 {
 		summary.Devices = devices[:min(limit, len(devices))]
 	}
 	return x.writeJSON(summary)
 }
 
-func (s *Server) assessFleet() ([]fleetview.Device, error) {
-	devices, err := s.getFleet()
-	return fleetview.AssessDevices(devices), err
+func (s *Server) listFleet(x *exchange) ([]dagkv.FleetDevice, error) {
+	if x.dataset == dagkv.AllDatasets {
+		return s.listFleetOfDatasets(x.authorization.Token)
+	}
+	return s.getFleet(x.node)
+}
+
+// listFleetOfDatasets returns the rows of each dataset that token covers, by dataset and name.
+func (s *Server) listFleetOfDatasets(token dagkv.Token) (rows []dagkv.FleetDevice, err error) {
+	if s.nodeRole != "relay" {
+		return nil, dagkv.ErrNotRelay
+	}
+	for _, name := range slices.Sorted(slices.Values(s.listDatasets(token))) {
+		var devices []dagkv.FleetDevice
+		node, err := s.node.Dataset(name)
+		if err == nil {
+			devices, err = s.getFleet(node)
+		}
+		if errors.Is(err, dagkv.ErrStorage) {
+			// A dataset that cannot be opened must not look like one without problems.
+			devices = []dagkv.FleetDevice{{
+				Name: s.nodeName, Role: s.nodeRole, Version: dagkv.GetRelease(), IsConnected: true, Relay: s.nodeName, LastContact: time.Now().UTC(),
+				Health: dagkv.HealthStorageError, Condition: dagkv.ConditionFault,
+			}}
+		} else if err != nil && !errors.Is(err, dagkv.ErrUnknownDataset) {
+			return nil, err
+		}
+		for i := range devices {
+			devices[i].Dataset = name
+		}
+		rows = append(rows, devices...)
+	}
+	return rows, nil
 }
 
 // recordFleetHistory samples the fleet until ctx ends or the node closes. On a tablet it returns at once.
@@ -95,10 +129,11 @@ func (s *Server) recordFleetHistory(ctx context.Context) {
 	ticker := time.NewTicker(fleetview.SampleInterval)
 	defer ticker.Stop()
 	for {
-		devices, err := s.assessFleet()
+		rows, err := s.listFleetOfDatasets(dagkv.Token{})
 		if err != nil {
 			return
 		}
+		devices := fleetview.KeepMostUrgent(fleetview.AssessDevices(rows))
 		s.fleetHistory.Add(fleetview.Sample{Time: time.Now(), Counts: fleetview.DeriveVerdict(devices).Counts})
 		select {
 		case <-ticker.C:

@@ -1,7 +1,7 @@
 package httpapi
 
 func (s *Server) handleForceReady(x *exchange) error {
-	if err := s.node.ForceReady(); err != nil {
+	if err := x.node.ForceReady(); err != nil {
 		return err
 	}
 	return x.writeJSON(struct{}{})

@@ -89,7 +89,7 @@ func (a testAPI) checkSpecification(response *http.Response, content []byte) {
 		a.t.Fatalf("openapi.yaml lacks status %d of %s", response.StatusCode, name)
 	}
 	for parameter := range request.URL.Query() {
-		if response.StatusCode == http.StatusOK && parameter != "view" && operation.Parameters.GetByInAndName("query", parameter) == nil {
+		if response.StatusCode == http.StatusOK && parameter != "view" && item.Parameters.GetByInAndName("query", parameter) == nil && operation.Parameters.GetByInAndName("query", parameter) == nil {
 			a.t.Errorf("openapi.yaml lacks parameter %s of %s", parameter, name)
 		}
 	}

@@ -41,7 +41,7 @@ func (s *Server) handleImport(x *exchange) error {
 		return err
 	}
 	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
-	if err = errors.Join(err, rejectConditionalHeaders(x), s.requireReady()); err != nil {
+	if err = errors.Join(err, rejectConditionalHeaders(x), x.requireReady()); err != nil {
 		return err
 	}
 	ctx, cancel := x.newImportContext()
@@ -64,7 +64,7 @@ func (s *Server) handleImport(x *exchange) error {
 	go parser.run()
 	// The parser may be blocked on the body, which must not be read after the handler returns.
 	x.afterError = parser.wait
-	savedCount, err := s.node.Import(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize)
+	savedCount, err := x.node.Import(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize)
 	if err != nil {
 		line := parser.findFirstUnsavedLine(savedCount)
 		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", line, err, savedCount)

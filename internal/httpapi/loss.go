@@ -3,14 +3,14 @@ package httpapi
 import "github.com/norvane/dagkv/internal/httpapi/protocol"
 
 func (s *Server) handleAcknowledgeLoss(x *exchange) error {
-	if err := s.node.AcknowledgeLoss(); err != nil {
+	if err := x.node.AcknowledgeLoss(); err != nil {
 		return err
 	}
 	return x.writeJSON(struct{}{})
 }
 
 func (s *Server) handleDropStaged(x *exchange) error {
-	droppedCount, err := s.node.DropStaged(x.request.Context())
+	droppedCount, err := x.node.DropStaged(x.request.Context())
 	if err != nil {
 		return err
 	}

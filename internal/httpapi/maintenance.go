@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -20,7 +21,7 @@ func (s *Server) withMaintenanceSlot(handler handlerFunc) handlerFunc {
 func (s *Server) handleVerify(x *exchange) error {
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
-	report, err := s.node.Verify(ctx)
+	report, err := x.node.Verify(ctx)
 	if err != nil {
 		return err
 	}
@@ -28,10 +29,10 @@ func (s *Server) handleVerify(x *exchange) error {
 }
 
 // newDownloadHandler streams the output of produce. A failure after the first byte aborts the response.
-func newDownloadHandler(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
+func newDownloadHandler(contentType string, produce func(*dagkv.Node, context.Context, io.Writer) error) handlerFunc {
 	return func(x *exchange) error {
 		x.Header().Set("Content-Type", contentType)
-		err := produce(x.request.Context(), x)
+		err := produce(x.node, x.request.Context(), x)
 		if err != nil && (x.request.Context().Err() != nil || x.isEvicted.Load()) {
 			return newDisconnectError(err)
 		}
@@ -51,7 +52,7 @@ func (s *Server) handleImportHistory(x *exchange) error {
 	defer lease.Release()
 	ctx, cancel := x.newImportContext()
 	defer cancel()
-	savedCount, err := s.node.ImportHistory(ctx, body)
+	savedCount, err := x.node.ImportHistory(ctx, body)
 	if err != nil {
 		failure := protocol.Errorf(err, "%s (%d blocks were saved)", err, savedCount)
 		failure.Imported = &savedCount

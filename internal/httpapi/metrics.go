@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"maps"
 	"math"
 	"net/http"
 	"strconv"
@@ -19,11 +20,11 @@ import (
 type metrics struct {
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
-	// getHandler builds the registry at the first scrape. Most tablets are never scraped.
-	getHandler func() http.Handler
+	// getRegistry builds the registry at the first scrape. Most tablets are never scraped.
+	getRegistry func() *prometheus.Registry
 }
 
-func newMetrics(collector statusCollector) *metrics {
+func newMetrics() *metrics {
 	m := &metrics{
 		requestCount: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "dagkv_http_requests_total", Help: "API requests by route, method and status code.",
@@ -33,12 +34,10 @@ func newMetrics(collector statusCollector) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.0002, 4, 9),
 		}, []string{"route", "method"}),
 	}
-	m.getHandler = sync.OnceValue(func() http.Handler {
+	m.getRegistry = sync.OnceValue(func() *prometheus.Registry {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(m.requestCount, m.requestDuration, collector,
-			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-		// A gzip writer costs a tablet more memory than the response.
-		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+		registry.MustRegister(m.requestCount, m.requestDuration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		return registry
 	})
 	return m
 }
@@ -53,15 +52,18 @@ func (m *metrics) observeRequest(route, method string, statusCode int, duration 
 	m.requestDuration.WithLabelValues(route, method).Observe(duration.Seconds())
 }
 
-func (m *metrics) handleScrape(x *exchange) error {
-	m.getHandler().ServeHTTP(x, x.request)
+func (s *Server) handleScrape(x *exchange) error {
+	datasets := prometheus.NewRegistry()
+	datasets.MustRegister(statusCollector{s, x.authorization.Token})
+	// A gzip writer costs a tablet more memory than the response.
+	promhttp.HandlerFor(prometheus.Gatherers{s.metrics.getRegistry(), datasets}, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(x, x.request)
 	return nil
 }
 
-// statusCollector exports one Status per scrape, and on a relay one assessment of the fleet.
+// statusCollector exports one Status of each dataset that token covers, and on a relay one assessment of its fleet.
 type statusCollector struct {
-	getStatus   func() dagkv.Status
-	assessFleet func() ([]fleetview.Device, error)
+	server *Server
+	token  dagkv.Token
 }
 
 type emitFunc func(name, help string, value float64, labels prometheus.Labels)
@@ -82,11 +84,31 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		}
 		output <- metric
 	}
-	if devices, err := c.assessFleet(); err == nil {
-		emitFleetMetrics(emit, devices)
+	datasets, genesis := c.server.listDatasetStatuses(c.token), dagkv.BlockID("")
+	for i := range datasets {
+		held, emitLabeled := &datasets[i], emit
+		// The series of the default dataset have no label, as in a fleet that has no other.
+		if held.Name == dagkv.DefaultDataset {
+			genesis = held.Status.Dataset
+		} else {
+			emitLabeled = func(name, help string, value float64, labels prometheus.Labels) {
+				extended := prometheus.Labels{"dataset": held.Name}
+				maps.Copy(extended, labels)
+				emit(name, help, value, extended)
+			}
+		}
+		emitLabeled("access", "The device's access to the dataset.", 1, prometheus.Labels{"access": string(held.Access)})
+		emitStatusMetrics(emitLabeled, &held.Status)
+		if node, err := c.server.node.Dataset(held.Name); err == nil {
+			if devices, err := c.server.getFleet(node); err == nil {
+				emitFleetMetrics(emitLabeled, fleetview.AssessDevices(devices))
+			}
+		}
 	}
-	status := c.getStatus()
-	emit("info", "Identity of the node.", 1, prometheus.Labels{"name": status.Name, "role": status.Role, "dataset": string(status.Dataset)})
+	emit("info", "Identity of the node.", 1, prometheus.Labels{"name": c.server.nodeName, "role": c.server.nodeRole, "dataset": string(genesis)})
+}
+
+func emitStatusMetrics(emit emitFunc, status *dagkv.Status) {
 	emit("health", "The current health code.", 1, prometheus.Labels{"code": string(status.Health.Code), "severity": string(status.Health.Severity)})
 	emit("ready", "1 when the node serves data.", convertBoolean(status.State == dagkv.StateReady), nil)
 	emit("storage_error", "1 while a disk failure blocks writes.", convertBoolean(status.StorageError != ""), nil)

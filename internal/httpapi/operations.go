@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -17,7 +18,7 @@ import (
 // maxControlBodyBytes bounds the bodies that carry no data: faults and revocations.
 const maxControlBodyBytes = 4 << 20
 
-func (s *Server) handleStatus(x *exchange) error { return x.writeJSON(s.node.Status()) }
+func (s *Server) handleStatus(x *exchange) error { return x.writeJSON(x.node.Status()) }
 
 func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	timeout, err := x.parseTimeout(math.MaxInt64)
@@ -27,8 +28,8 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	if err := x.admitWait(); err != nil {
 		return err
 	}
-	err = s.waitWithTimeout(x, timeout, s.node.WaitUntilCurrent)
-	if status := s.node.Status(); errors.Is(err, context.DeadlineExceeded) {
+	err = s.waitWithTimeout(x, timeout, x.node.WaitUntilCurrent)
+	if status := x.node.Status(); errors.Is(err, context.DeadlineExceeded) {
 		health := status.Health
 		if status.IsInSyncWithPeers() && status.StagedBlocks > 0 {
 			return protocol.Errorf(err, "no connected peer has confirmed all blocks of this node within %s: %s", timeout, health.Message)
@@ -48,8 +49,17 @@ func handleLiveness(x *exchange) error {
 	return nil
 }
 
+// handleReadiness describes the default dataset, or else the first one. A further one that is joining must not take a relay out of service.
 func (s *Server) handleReadiness(x *exchange) error {
-	if state := s.node.Status().State; state != dagkv.StateReady {
+	node, err := s.node.Dataset(dagkv.DefaultDataset)
+	if names := s.listDatasets(dagkv.Token{}); err != nil && len(names) > 0 {
+		node, err = s.node.Dataset(names[0])
+	}
+	state := dagkv.State("without a dataset")
+	if err == nil {
+		state = node.Status().State
+	}
+	if state != dagkv.StateReady {
 		// This path needs no token, so it omits the peer addresses that describeError would add.
 		x.finishWithError(protocol.Errorf(dagkv.ErrNotReady, "the node is %s", state))
 		return nil
@@ -57,14 +67,28 @@ func (s *Server) handleReadiness(x *exchange) error {
 	return handleLiveness(x)
 }
 
-// withControlBody passes the whole body to handler, within the request budget.
 func (s *Server) withControlBody(handler func(x *exchange, body []byte) error) handlerFunc {
+	return s.withBody(maxControlBodyBytes, handler)
+}
+
+// requireEmptyBody refuses parameters in the body, since ignoring a filter there would turn the request into a wider one.
+func (s *Server) requireEmptyBody(x *exchange) error {
+	return s.withControlBody(func(_ *exchange, body []byte) error {
+		if text := strings.TrimSpace(string(body)); text != "" && text != "{}" {
+			return protocol.Errorf(dagkv.ErrInvalid, "POST %s takes no body, only query parameters", x.request.URL.Path)
+		}
+		return nil
+	})(x)
+}
+
+// withBody passes the whole body to handler, within the request budget.
+func (s *Server) withBody(maxBytes int64, handler func(x *exchange, body []byte) error) handlerFunc {
 	return func(x *exchange) error {
-		reader, err := x.openBody(maxControlBodyBytes, bodyIdleTimeout)
+		reader, err := x.openBody(min(maxBytes, s.limits.bodyBudgetBytes), bodyIdleTimeout)
 		if err != nil {
 			return err
 		}
-		lease, err := s.reserveBody(x, x.estimateBodyBytes(maxControlBodyBytes))
+		lease, err := s.reserveBody(x, x.estimateBodyBytes(min(maxBytes, s.limits.bodyBudgetBytes)))
 		if err != nil {
 			return err
 		}
@@ -78,7 +102,7 @@ func (s *Server) withControlBody(handler func(x *exchange, body []byte) error) h
 }
 
 func (s *Server) handleAddRevocation(x *exchange, body []byte) error {
-	isConfirmed, err := s.node.SpreadRevocation(x.request.Context(), body)
+	isConfirmed, err := x.node.SpreadRevocation(x.request.Context(), body)
 	if err != nil {
 		return err
 	}
@@ -86,7 +110,7 @@ func (s *Server) handleAddRevocation(x *exchange, body []byte) error {
 }
 
 func (s *Server) handleListRevocations(x *exchange) error {
-	return x.writeJSON(protocol.RevocationsResponse{Revocations: s.node.ListRevocations()})
+	return x.writeJSON(protocol.RevocationsResponse{Revocations: x.node.ListRevocations()})
 }
 
 func (s *Server) handleFaults(x *exchange, body []byte) error {
@@ -102,7 +126,7 @@ func (s *Server) handleFaults(x *exchange, body []byte) error {
 	}
 	faults := dagkv.Faults{Withhold: request.Withhold, Stall: request.Mode == protocol.FaultModeStall, ServeState: request.Mode == protocol.FaultModeLost}
 	faults.StallFsync = request.StallFsync
-	if err := s.node.SetFaults(faults); err != nil {
+	if err := x.node.SetFaults(faults); err != nil {
 		return err
 	}
 	return x.writeJSON(request)

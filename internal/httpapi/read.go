@@ -25,6 +25,9 @@ const (
 
 // waitForAfterWrites returns once the writes in the after parameter are merged.
 func (s *Server) waitForAfterWrites(x *exchange) error {
+	if x.dataset == dagkv.AllDatasets && x.query.Get("after") != "" {
+		return protocol.Errorf(dagkv.ErrInvalid, "after names a write of one dataset, so it excludes dataset=*")
+	}
 	for _, positionOrBlock := range x.query["after"] {
 		if positionOrBlock == "" {
 			continue
@@ -37,12 +40,12 @@ func (s *Server) waitForAfterWrites(x *exchange) error {
 }
 
 func (s *Server) waitForWrite(x *exchange, positionOrBlock string) error {
-	wait := func(ctx context.Context) error { return s.node.WaitForWrite(ctx, positionOrBlock, x.parameter) }
+	wait := func(ctx context.Context) error { return x.node.WaitForWrite(ctx, positionOrBlock, x.parameter) }
 	timeout, err := x.parseTimeout(defaultAfterTimeout)
 	if err != nil {
 		return err
 	}
-	if err := s.requireReady(); err != nil {
+	if err := x.requireReady(); err != nil {
 		return err
 	}
 	if err := x.admitWait(); err != nil {
@@ -72,7 +75,7 @@ func (s *Server) handleGet(x *exchange) error {
 	if err = cmp.Or(keyError, err); err != nil {
 		return err
 	}
-	record, err := s.getWithSlot(x.request.Context(), key, isRaw)
+	record, err := s.getWithSlot(x, key, isRaw)
 	if len(record.Value) > unbudgetedBodyBytes {
 		var lease *budget.Lease
 		x.writeTimeout = bodyIdleTimeout
@@ -137,12 +140,12 @@ func (s *Server) withStreamLease(handler handlerFunc) handlerFunc {
 	return withLease(s.streamBudget, streamReservationBytes, handler)
 }
 
-func (s *Server) handleScan(x *exchange) error { return streamScan(x, s.node.Scan) }
+func (s *Server) handleScan(x *exchange) error { return streamScan(x, x.node.Scan) }
 
-func (s *Server) handleConflicts(x *exchange) error { return streamScan(x, s.node.Conflicts) }
+func (s *Server) handleConflicts(x *exchange) error { return streamScan(x, x.node.Conflicts) }
 
 func (s *Server) handleStaged(x *exchange) error {
-	return streamRecords(x, s.node.StagedWrites(x.request.Context()))
+	return streamRecords(x, x.node.StagedWrites(x.request.Context()))
 }
 
 func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) error {

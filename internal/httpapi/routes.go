@@ -19,8 +19,10 @@ import (
 type routeTraits int
 
 const (
-	// ofDataset needs a token that covers the request's dataset.
+	// ofDataset concerns the dataset that the request names, or else the default one. It needs a token that covers that.
 	ofDataset routeTraits = 1 << iota
+	// acrossDatasets shows only the datasets that the token covers. With ofDataset, it does so for dagkv.AllDatasets.
+	acrossDatasets
 	// ofNode needs a token that is not limited to some datasets.
 	ofNode
 	// onStatusPage also accepts a view token. Such a route exposes no value and allows no write.
@@ -41,7 +43,7 @@ type route struct {
 
 const apiPrefix = "/v1/"
 
-var commonParameters = []string{"after", "timeout", protocol.ViewTokenParameter}
+var commonParameters = []string{"after", "timeout", protocol.DatasetParameter, protocol.ViewTokenParameter}
 
 var repeatableParameters = []string{"after", "rank", "add", "replace"}
 
@@ -56,7 +58,7 @@ type endpoint struct {
 func (s *Server) buildRoutes(faultInjection bool) []route {
 	const get, put, post, patch, remove = http.MethodGet, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete
 	const monitor, read, write, admin = dagkv.TokenMetrics, dagkv.TokenRead, dagkv.TokenWrite, dagkv.TokenAdmin
-	download := func(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
+	download := func(contentType string, produce func(*dagkv.Node, context.Context, io.Writer) error) handlerFunc {
 		return s.withMaintenanceSlot(newDownloadHandler(contentType, produce))
 	}
 	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "limit"}
@@ -75,7 +77,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/import", ofDataset, methods{post: {write, s.handleImport}}, append([]string{"batch_size", "overwrite"}, writeParameters...)},
 		{"/v1/ticket", ofDataset, methods{get: {write, s.handleGetTicket}}, nil},
 		{"/v1/watch", ofDataset, methods{get: {read, s.handleWatch}}, []string{"prefix", "cursor", "conflicts", "raw"}},
-		{"/v1/changes", ofDataset, methods{get: {read, s.handleChanges}, post: {read, s.handleLongCursor}},
+		{"/v1/changes", ofDataset | acrossDatasets, methods{get: {read, s.handleChanges}, post: {read, s.handleLongCursor}},
 			[]string{"since", "prefix", "limit", "follow", "gaps", "raw"}},
 		{"/v1/history/{key}", ofDataset, methods{get: {read, s.withStreamLease(s.handleKeyHistory)}}, []string{"start_after", "limit"}},
 		{"/v1/revert", ofDataset, methods{post: {write, s.handleRevert}}, append([]string{"author", "since", "prefix", "dry_run"}, ticketParameters...)},
@@ -84,19 +86,24 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/status/conflicts", ofDataset | onStatusPage, methods{get: {read, s.handleConflictSummary}}, []string{"search", "start_after"}},
 		{"/v1/status/record", ofDataset, methods{get: {read, withLease(s.lookupSlots, 1, s.handleRecordSummary)}}, []string{"key", "start_after"}},
 		{"/v1/status/unsent", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleUnsentSummary)}}, nil},
-		{"/v1/status/fleet", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleetSummary)}}, []string{"name", "condition", "limit", "window"}},
-		{"/v1/fleet", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleet)}}, []string{"stale"}},
-		{"/v1/verify", ofDataset, methods{post: {admin, s.withMaintenanceSlot(s.handleVerify)}}, nil},
-		{"/v1/backup", ofNode, methods{get: {admin, download(contentTypeTar, s.node.Backup)}}, nil},
-		{"/v1/history", ofDataset, methods{get: {read, download(contentTypeCAR, s.node.ExportHistory)}, post: {admin, s.handleImportHistory}}, nil},
+		{"/v1/status/fleet", ofDataset | acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleetSummary)}}, []string{"name", "condition", "limit", "window"}},
+		{"/v1/fleet", ofDataset | acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleet)}}, []string{"stale"}},
+		{"/v1/verify", ofNode, methods{post: {admin, s.withMaintenanceSlot(s.handleVerify)}}, nil},
+		{"/v1/backup", ofNode, methods{get: {admin, download(contentTypeTar, (*dagkv.Node).Backup)}}, nil},
+		{"/v1/history", ofDataset, methods{get: {read, download(contentTypeCAR, (*dagkv.Node).ExportHistory)}, post: {admin, s.handleImportHistory}}, nil},
 		{"/v1/revocations", ofNode, methods{get: {admin, s.handleListRevocations}, post: {admin, s.withControlBody(s.handleAddRevocation)}}, nil},
 		{"/v1/sync-mode", ofNode, methods{get: {monitor, s.handleGetSyncMode}, put: {admin, s.withControlBody(s.handleSetSyncMode)}}, nil},
 		{"/v1/network-changed", ofNode, methods{post: {admin, s.handleNetworkChanged}}, nil},
+		{"/v1/status/datasets", acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleDatasetSummary)}}, nil},
+		{protocol.DatasetsPath, acrossDatasets, methods{get: {monitor, s.withStreamLease(s.handleListDatasets)}}, nil},
+		{protocol.DatasetsPath + "/{name}", ofNode, methods{post: {admin, s.handleCreateDataset}}, nil},
+		{"/v1/statements", ofNode, methods{post: {admin, s.withBody(maxStatementBytes, s.handleAddStatements)}}, nil},
+		{"/v1/forward", ofDataset, methods{post: {admin, s.handleForward}}, []string{"prefix", "to", "follow"}},
 		{"/v1/tokens", ofNode, methods{get: {admin, s.handleListTokens}, post: {admin, s.withControlBody(s.handleCreateToken)}}, nil},
 		{"/v1/tokens/{name}", ofNode, methods{remove: {admin, s.handleRevokeToken}}, nil},
 		{"/healthz", 0, methods{get: {accessPublic, handleLiveness}}, nil},
 		{"/readyz", 0, methods{get: {accessPublic, s.handleReadiness}}, nil},
-		{"/metrics", ofDataset, methods{get: {monitor, s.metrics.handleScrape}}, nil},
+		{"/metrics", acrossDatasets, methods{get: {monitor, s.handleScrape}}, nil},
 		{"/", onStatusPage, methods{get: {monitor, handleStatusPage}}, nil},
 		{"/debug/pprof/{profile}", ofNode, methods{get: {admin, withLease(s.profileSlots, 1, handleProfile)}}, nil},
 	}
@@ -122,19 +129,19 @@ func (s *Server) matchRoute(path string) (matched *route, parameter string) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	matched, parameter := s.matchRoute(request.URL.Path)
+	pathDataset, path := splitDatasetPath(request.URL.Path)
+	matched, parameter := s.matchRoute(path)
 	x := newExchange(writer, request, parameter, s.budgets)
-	x.arrivalTicket = s.node.IssueTicket()
 	defer x.releaseWaitingSlot()
 	defer func() { s.metrics.observeRequest(matched.pattern, request.Method, x.statusCode, time.Since(startTime)) }()
-	err := s.dispatch(x, matched)
+	err := s.dispatch(x, matched, pathDataset)
 	if err == nil {
 		return
 	}
 	if x.isEvicted.Load() {
 		s.logger.Warn("disconnected a stalled API client, since other requests were waiting for its memory", "route", matched.pattern, "total", s.evictionCount.Load())
 	}
-	failure := s.describeError(err)
+	failure := x.describeError(err)
 	if x.isRevoked() && failure.Code == "closed" {
 		// The other fields say what the request has saved.
 		failure.StatusCode, failure.Code, failure.Message = errRevoked.StatusCode, errRevoked.Code, errRevoked.Message
@@ -153,19 +160,23 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // describeError adds the reason and the remedy to the error of a node that is not ready.
-func (s *Server) describeError(err error) *protocol.Error {
+func (x *exchange) describeError(err error) *protocol.Error {
 	failure := protocol.ConvertError(err)
-	if failure.Code == "not_ready" {
-		if status := s.node.Status(); status.State != dagkv.StateReady {
+	if failure.Code == "not_ready" && x.node != nil && x.dataset != dagkv.AllDatasets {
+		if status := x.node.Status(); status.State != dagkv.StateReady {
 			failure.Message = strings.TrimSpace(failure.Message + ": " + status.Health.Message + ". " + status.Health.Action)
 		}
 	}
 	return failure
 }
 
-func (s *Server) dispatch(x *exchange, matched *route) error {
+func (s *Server) dispatch(x *exchange, matched *route, pathDataset string) error {
 	var queryError error
 	x.query, queryError = parseQuery(x.request.URL.RawQuery)
+	datasetError := s.selectDataset(x, matched, pathDataset)
+	if datasetError == nil && matched.traits&ofDataset != 0 {
+		x.arrivalTicket = x.node.IssueTicket()
+	}
 	isPublic := matched.handlers[http.MethodGet].access == accessPublic
 	if !isPublic {
 		if err := s.authenticate(x, matched); err != nil {
@@ -174,7 +185,7 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 	}
 	if expected := x.request.Header.Get(protocol.DirectoryHeader); expected != "" && expected != s.directoryID {
 		return protocol.Errorf(dagkv.ErrInvalid, "no node is running in that data directory: its %s leads to %q, which runs in another one",
-			protocol.EndpointFile, s.node.Status().Name)
+			protocol.EndpointFile, s.nodeName)
 	}
 	if matched == &unknownRoute {
 		return protocol.Errorf(protocol.ErrUnknownPath, "no endpoint has the path %.80q", x.request.URL.Path)
@@ -198,6 +209,9 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 	defer x.stopInterrupting()
 	if queryError != nil {
 		return protocol.Errorf(dagkv.ErrInvalid, "malformed query string: %s", queryError)
+	}
+	if datasetError != nil && !isPublic && matched.pattern != "/" {
+		return datasetError
 	}
 	if strings.HasPrefix(matched.pattern, apiPrefix) {
 		if err := matched.checkParameters(x.query); err != nil {

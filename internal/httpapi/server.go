@@ -47,11 +47,13 @@ type Options struct {
 
 // Server is the http.Handler of one node.
 type Server struct {
-	node        *dagkv.Node
-	logger      *slog.Logger
-	routes      []route
-	limits      limits
-	directoryID string
+	// node is the one that dagkv.Open has returned. A handler uses exchange.node for all that concerns a dataset.
+	node               *dagkv.Node
+	nodeName, nodeRole string
+	logger             *slog.Logger
+	routes             []route
+	limits             limits
+	directoryID        string
 
 	// These are the digests of Options.Token and of its view token.
 	tokenDigest, viewTokenDigest apitoken.Digest
@@ -59,8 +61,8 @@ type Server struct {
 	*budgets
 	metrics       *metrics
 	conflictCache conflictCache
-	// getFleet is node.Fleet, except in tests of large fleets.
-	getFleet     func() ([]dagkv.FleetDevice, error)
+	// getFleet is dagkv.Node.Fleet, except in tests of large fleets.
+	getFleet     func(*dagkv.Node) ([]dagkv.FleetDevice, error)
 	fleetHistory fleetview.History
 
 	// stopping is canceled when a shutdown starts. It ends watches and waits, while writes finish.
@@ -73,9 +75,12 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	if options.Token == "" {
 		return nil, errors.New("httpapi: Options.Token is empty")
 	}
+	status := node.Status()
 	server := &Server{
+		nodeName:        status.Name,
+		nodeRole:        status.Role,
 		node:            node,
-		getFleet:        node.Fleet,
+		getFleet:        (*dagkv.Node).Fleet,
 		directoryID:     options.DirectoryID,
 		logger:          options.Logger,
 		limits:          tabletLimits,
@@ -85,12 +90,12 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	if server.logger == nil {
 		server.logger = slog.New(slog.DiscardHandler)
 	}
-	if node.Status().Role == "relay" {
+	if status.Role == "relay" {
 		server.limits = relayLimits
 	}
 	server.budgets = newBudgets(server.limits)
 	server.stopping, server.stop = context.WithCancel(context.Background())
-	server.metrics = newMetrics(statusCollector{node.Status, server.assessFleet})
+	server.metrics = newMetrics()
 	server.routes = server.buildRoutes(options.FaultInjection)
 	return server, nil
 }
@@ -140,8 +145,8 @@ func (s *Server) newWaitContext(parent context.Context) (context.Context, contex
 	}
 }
 
-func (s *Server) requireReady() error {
-	if status := s.node.Status(); status.State != dagkv.StateReady {
+func (x *exchange) requireReady() error {
+	if status := x.node.Status(); status.State != dagkv.StateReady {
 		return protocol.Errorf(dagkv.ErrNotReady, "the node is %s", status.State)
 	}
 	return nil

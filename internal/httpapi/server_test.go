@@ -44,7 +44,7 @@ func TestEveryEndpointRequiresTheToken(t *testing.T) {
 		}
 		api.expectStatus(401, endpoint+"?view="+httpapitest.Token, "", "Authorization", "")
 		expected := 401
-		if slices.Contains([]string{"GET /", "GET /v1/status", "GET /v1/status/conflicts", "GET /v1/status/fleet", "GET /v1/status/unsent", "GET /v1/fleet"}, endpoint) {
+		if slices.Contains([]string{"GET /", "GET /v1/status", "GET /v1/status/conflicts", "GET /v1/status/fleet", "GET /v1/status/unsent", "GET /v1/status/datasets", "GET /v1/fleet"}, endpoint) {
 			expected = 200
 		}
 		api.expectStatus(expected, endpoint, "", "Authorization", "Bearer "+viewToken)

@@ -39,7 +39,7 @@ type pages struct {
 // buildPages inlines the style and the script, because a browser would
 // request separate files without the token. The pages themselves contain no data.
 var buildPages = sync.OnceValue(func() pages {
-	style, script := readPageFiles("style.css"), readPageFiles("common.js", "node.js", "fleet.js", "records.js", "main.js")
+	style, script := readPageFiles("style.css"), readPageFiles("common.js", "node.js", "datasets.js", "fleet.js", "records.js", "main.js")
 	var options strings.Builder
 	for _, condition := range fleetview.Conditions {
 		fmt.Fprintf(&options, `<option value="%s">%s</option>`, condition, fleetview.GetLabel(condition))
@@ -90,7 +90,7 @@ type unsentSummary struct {
 }
 
 func (s *Server) handleUnsentSummary(x *exchange) error {
-	operationCount, isExact, err := s.node.CountUnreplicatedOperations(x.request.Context())
+	operationCount, isExact, err := x.node.CountUnreplicatedOperations(x.request.Context())
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (s *Server) handleUnsentSummary(x *exchange) error {
 }
 
 func (s *Server) handleRecordSummary(x *exchange) error {
-	summary, err := recordview.Describe(x.request.Context(), s.node, x.query.Get("key"), dagkv.Version(x.query.Get("start_after")))
+	summary, err := recordview.Describe(x.request.Context(), x.node, x.query.Get("key"), dagkv.Version(x.query.Get("start_after")))
 	if err != nil {
 		return err
 	}

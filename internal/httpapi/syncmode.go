@@ -8,7 +8,7 @@ import (
 )
 
 func (s *Server) handleGetSyncMode(x *exchange) error {
-	return x.writeJSON(protocol.SyncModeBody{Mode: s.node.GetSyncMode()})
+	return x.writeJSON(protocol.SyncModeBody{Mode: x.node.GetSyncMode()})
 }
 
 func (s *Server) handleSetSyncMode(x *exchange, body []byte) error {
@@ -16,13 +16,13 @@ func (s *Server) handleSetSyncMode(x *exchange, body []byte) error {
 	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
 		return protocol.Errorf(dagkv.ErrInvalid, `the body must be like {"mode": "upload_only"}: %s`, err)
 	}
-	if err := s.node.SetSyncMode(request.Mode); err != nil {
+	if err := x.node.SetSyncMode(request.Mode); err != nil {
 		return err
 	}
 	return x.writeJSON(request)
 }
 
 func (s *Server) handleNetworkChanged(x *exchange) error {
-	s.node.NotifyNetworkChanged()
+	x.node.NotifyNetworkChanged()
 	return x.writeJSON(struct{}{})
 }

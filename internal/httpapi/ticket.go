@@ -11,7 +11,7 @@ import (
 var ticketParameters = []string{protocol.TicketParameter, protocol.TicketAgeParameter, protocol.GracePeriodParameter}
 
 func (s *Server) handleGetTicket(x *exchange) error {
-	return x.writeJSON(protocol.TicketResponse{Ticket: s.node.IssueTicket().String()})
+	return x.writeJSON(protocol.TicketResponse{Ticket: x.node.IssueTicket().String()})
 }
 
 // parseStart returns the ticket of the request, or else arrivalTicket with defaultGracePeriod.

@@ -29,6 +29,7 @@ var expectedEndpoints = map[dagkv.TokenAccess][]string{
 	"public": {"GET /healthz", "GET /readyz"},
 	dagkv.TokenMetrics: {
 		"GET /", "GET /metrics", "GET /v1/status", "GET /v1/status/unsent", "GET /v1/status/fleet", "GET /v1/fleet", "GET /v1/until-current", "GET /v1/sync-mode",
+		"GET /v1/datasets", "GET /v1/status/datasets",
 	},
 	dagkv.TokenRead: {
 		"GET /v1/kv/{key}", "GET /v1/kv", "GET /v1/documents/{key}", "GET /v1/documents", "GET /v1/versions/{key}", "GET /v1/conflicts", "GET /v1/staged", "GET /v1/watch",
@@ -38,7 +39,7 @@ var expectedEndpoints = map[dagkv.TokenAccess][]string{
 	dagkv.TokenAdmin: {
 		"DELETE /v1/staged", "POST /v1/acknowledge-loss", "POST /v1/force-ready", "POST /v1/verify", "GET /v1/backup", "POST /v1/history", "GET /v1/revocations",
 		"POST /v1/revocations", "PUT /v1/sync-mode", "POST /v1/network-changed", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/{name}",
-		"GET /debug/pprof/{profile}", "PUT /debug/faults",
+		"GET /debug/pprof/{profile}", "PUT /debug/faults", "POST /v1/datasets/{name}", "POST /v1/statements", "POST /v1/forward",
 	},
 }
 
@@ -69,7 +70,7 @@ func TestEveryEndpointEnforcesItsDeclaredAccess(t *testing.T) {
 		}
 		if hasScope {
 			expectEqual(t, api.expectStatus(403, endpoint, "", "Authorization", "Bearer "+foreignSecret).getField("code"), "forbidden")
-		} else if endpoint != "GET /" {
+		} else if !slices.Contains([]string{"GET /", "GET /metrics", "GET /v1/datasets", "GET /v1/status/datasets"}, endpoint) { // TestTokenSeesOnlyItsDatasets has these.
 			t.Errorf("%s belongs neither to a dataset nor to the node", endpoint)
 		}
 	}

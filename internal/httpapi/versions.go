@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"math"
 	"net/http"
 
@@ -24,7 +23,7 @@ func (s *Server) handleVersions(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	body, err := s.encodeShortVersionList(x.request.Context(), key, options)
+	body, err := s.encodeShortVersionList(x, key, options)
 	if err != nil {
 		return err
 	}
@@ -40,7 +39,7 @@ func (s *Server) handleVersions(x *exchange) error {
 	x.Header().Set("Content-Type", contentTypeJSON)
 	var list protocol.VersionListEncoder
 	writer := &chunkWriter{exchange: x}
-	for version, err := range s.node.StreamVersions(x.request.Context(), key, options) {
+	for version, err := range x.node.StreamVersions(x.request.Context(), key, options) {
 		if err != nil {
 			return err
 		}
@@ -53,13 +52,14 @@ func (s *Server) handleVersions(x *exchange) error {
 }
 
 // encodeShortVersionList returns nil if the list is longer than unbudgetedBodyBytes.
-func (s *Server) encodeShortVersionList(ctx context.Context, key string, options dagkv.VersionOptions) (body []byte, err error) {
+func (s *Server) encodeShortVersionList(x *exchange, key string, options dagkv.VersionOptions) (body []byte, err error) {
+	ctx := x.request.Context()
 	if err := s.readSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.readSlots.Release(1)
 	var list protocol.VersionListEncoder
-	for version, err := range s.node.StreamVersions(ctx, key, options) {
+	for version, err := range x.node.StreamVersions(ctx, key, options) {
 		if err != nil || len(body)+len(version.Value) > unbudgetedBodyBytes {
 			return nil, err
 		}

@@ -31,7 +31,7 @@ func (s *Server) handleWatch(x *exchange) error {
 	// EventSource reconnects with the original URL, so the header is the newer position.
 	cursor := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
 	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
-	events, err := s.node.Watch(ctx, dagkv.WatchOptions{
+	events, err := x.node.Watch(ctx, dagkv.WatchOptions{
 		Prefix: x.query.Get("prefix"), Cursor: cursor, Conflicts: reportsConflicts, Raw: isRaw,
 		OnStart:    func(start string) { x.Header().Set(protocol.CursorHeader, start) },
 		OnProgress: func(progress string) { stream.flush(makeCursorEvent(progress)) },

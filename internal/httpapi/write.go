@@ -101,7 +101,7 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 		return operation, err
 	}
 	// This read only selects one of the tags. The node checks it again under its commit lock.
-	current, err := s.getWithSlot(x.request.Context(), operation.Key, false)
+	current, err := s.getWithSlot(x, operation.Key, false)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
 	}
@@ -158,8 +158,8 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	}
 	ctx, cancel := x.newCommitContext(remotecall.WithStart(x.request.Context(), start))
 	defer cancel()
-	result, err := s.node.Apply(ctx, operations)
-	x.Header().Set(protocol.TicketHeader, s.node.IssueTicket().String())
+	result, err := x.node.Apply(ctx, operations)
+	x.Header().Set(protocol.TicketHeader, x.node.IssueTicket().String())
 	if err != nil {
 		return err
 	}
@@ -170,7 +170,7 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	}
 	response := protocol.NewWriteResponse(result, x.request.Method == http.MethodPost)
 	if wait != "" {
-		if err := s.waitWithTimeout(x, timeout, func(ctx context.Context) error { return s.node.WaitForRelay(ctx, result.Block) }); err != nil {
+		if err := s.waitWithTimeout(x, timeout, func(ctx context.Context) error { return x.node.WaitForRelay(ctx, result.Block) }); err != nil {
 			failure := protocol.Errorf(err, "block %s is saved here and will replicate, but no relay has confirmed it: %s", result.Block, err)
 			failure.SetWrite(response)
 			return failure

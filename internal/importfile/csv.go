@@ -155,7 +155,7 @@ func (t keyTemplate) findHeader(prefix []byte) (csvHeader, error) {
 	case best.keyIndexes == nil && later.keyIndexes != nil:
 		return best, fmt.Errorf("line %d is not the header, which seems to be line %d; remove the lines above the header", best.line, later.line)
 	case best.keyIndexes == nil:
-		return best, fmt.Errorf("line %d: --key needs the columns %q, and the header has %.40q", best.line, t.names, best.names[:min(len(best.names), maxListedNames)])
+		return best, fmt.Errorf("line %d: %s needs the columns %q, and the header has %.40q", best.line, t.subject, t.names, best.names[:min(len(best.names), maxListedNames)])
 	}
 	for i, name := range best.names {
 		if strings.Contains(name, "\r") {

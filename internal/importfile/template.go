@@ -9,10 +9,14 @@ import (
 var placeholderPattern = regexp.MustCompile(`\{([^{}]+)\}`)
 
 // keyTemplate is literals[0], the value of names[0], literals[1], and so on.
-type keyTemplate struct{ literals, names []string }
+type keyTemplate struct {
+	// subject is what needs the names, in an error.
+	subject         string
+	literals, names []string
+}
 
 func parseKeyTemplate(text string) (keyTemplate, error) {
-	template := keyTemplate{literals: placeholderPattern.Split(text, -1)}
+	template := keyTemplate{subject: "--key", literals: placeholderPattern.Split(text, -1)}
 	for _, match := range placeholderPattern.FindAllStringSubmatch(text, -1) {
 		template.names = append(template.names, match[1])
 	}
@@ -29,7 +33,7 @@ func (t keyTemplate) buildKey(values []string) (string, error) {
 	for i, value := range values {
 		switch trimmed := strings.TrimSpace(value); {
 		case trimmed == "":
-			return "", fmt.Errorf("%q is empty, and --key needs it", t.names[i])
+			return "", fmt.Errorf("%q is empty, and %s needs it", t.names[i], t.subject)
 		case trimmed != value:
 			return "", fmt.Errorf("%q is %.80q, whose outer white space would become part of the key; remove it", t.names[i], value)
 		}

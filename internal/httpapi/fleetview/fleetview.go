@@ -69,8 +69,30 @@ func AssessDevices(devices []dagkv.FleetDevice) []Device {
 			assessed[i].Action = describeWait(device)
 		}
 	}
-	slices.SortFunc(assessed, func(a, b Device) int { return cmp.Or(compareUrgency(a, b), compareNames(a.Name, b.Name)) })
+	slices.SortFunc(assessed, func(a, b Device) int {
+		return cmp.Or(compareUrgency(a, b), compareNames(a.Name, b.Name), compareNames(a.Dataset, b.Dataset))
+	})
 	return assessed
+}
+
+// KeepMostUrgent keeps one row of each device from the result of AssessDevices: that of the dataset in which its condition is worst.
+// A relay without connections in only some datasets is not cut off. Any device that it lacks there has a row of its own.
+func KeepMostUrgent(rows []Device) []Device {
+	isIsolated := func(row Device) bool { return row.Condition == dagkv.ConditionRelayOffline && row.IsConnected }
+	hasConnections, isListed := map[string]bool{}, make(map[string]bool, len(rows))
+	for _, row := range rows {
+		if row.IsConnected && !isIsolated(row) {
+			hasConnections[row.Name] = true
+		}
+	}
+	return slices.DeleteFunc(rows, func(row Device) bool {
+		if isIsolated(row) && hasConnections[row.Name] {
+			return true
+		}
+		isRepeated := isListed[row.Name]
+		isListed[row.Name] = true
+		return isRepeated
+	})
 }
 
 // describeWait returns the action for a wiped or restored device that waits for others.

@@ -148,3 +148,16 @@ func TestBlockedDeviceNamesWhomItWaitsFor(t *testing.T) {
 		t.Errorf("action = %q, expected %q", action, expected)
 	}
 }
+
+func TestEachDeviceHasItsWorstCondition(t *testing.T) {
+	rows := KeepMostUrgent(AssessDevices([]dagkv.FleetDevice{
+		{Dataset: "default", Name: "van", Condition: dagkv.ConditionRevoked},
+		{Dataset: "north", Name: "van", Condition: dagkv.ConditionOnlyCopy},
+		{Dataset: "catalogue", Name: "van", Condition: dagkv.ConditionOffline},
+		{Dataset: "default", Name: "depot", Condition: dagkv.ConditionRelayOffline, IsConnected: true},
+		{Dataset: "north", Name: "depot", Condition: dagkv.ConditionCurrent, IsConnected: true},
+	}))
+	if len(rows) != 2 || rows[0].Condition != dagkv.ConditionOnlyCopy || rows[0].Dataset != "north" || rows[1].Condition != dagkv.ConditionCurrent {
+		t.Errorf("the rows are %+v, expected the tablet's only copy and a current relay", rows)
+	}
+}

@@ -13,18 +13,21 @@ import (
 
 // StreamChange appends one line of GET /v1/changes, without its newline. It calls flush within a large value, and between operations.
 func StreamChange(buffer []byte, change dagkv.Change, flush FlushFunc) []byte {
+	if buffer = append(buffer, '{'); change.Dataset != "" {
+		buffer = append(appendString(append(buffer, `"dataset":`...), change.Dataset), ',')
+	}
 	if change.Cursor != "" {
-		return append(appendString(append(buffer, `{"cursor":`...), change.Cursor), '}')
+		return append(appendString(append(buffer, `"cursor":`...), change.Cursor), '}')
 	}
 	switch {
 	case change.Merged:
-		buffer = append(buffer, `{"merged":true`...)
+		buffer = append(buffer, `"merged":true`...)
 	case change.Reset:
-		buffer = append(buffer, `{"gap":true,"reset":true`...)
+		buffer = append(buffer, `"gap":true,"reset":true`...)
 	case change.Gap:
-		buffer = append(buffer, `{"gap":true`...)
+		buffer = append(buffer, `"gap":true`...)
 	default:
-		buffer = appendOrigin(appendString(append(buffer, `{"block":`...), change.Block), change.Author, change.Time)
+		buffer = appendOrigin(appendString(append(buffer, `"block":`...), change.Block), change.Author, change.Time)
 	}
 	buffer = append(buffer, `,"operations":[`...)
 	flushedBytes := len(buffer)
@@ -75,6 +78,7 @@ func (v jsonValue) getBytes() []byte {
 }
 
 type jsonChange struct {
+	Dataset    string                `json:"dataset"`
 	Merged     bool                  `json:"merged"`
 	Gap        bool                  `json:"gap"`
 	Reset      bool                  `json:"reset"`
@@ -107,7 +111,7 @@ func (o *jsonChangeOperation) convert() *dagkv.ChangeOperation {
 }
 
 func (c jsonChange) convert() dagkv.Change {
-	change := dagkv.Change{Merged: c.Merged, Gap: c.Gap, Reset: c.Reset, Block: c.Block, Author: c.Author, Time: c.Time, Cursor: c.Cursor}
+	change := dagkv.Change{Dataset: c.Dataset, Merged: c.Merged, Gap: c.Gap, Reset: c.Reset, Block: c.Block, Author: c.Author, Time: c.Time, Cursor: c.Cursor}
 	for _, o := range c.Operations {
 		change.Operations = append(change.Operations, *o.convert())
 	}

@@ -28,6 +28,7 @@ var errorClasses = []struct {
 	{dagkv.ErrInvalid, "invalid", http.StatusBadRequest},
 	{dagkv.ErrNotRelay, "not_relay", http.StatusBadRequest},
 	{dagkv.ErrNotFound, "not_found", http.StatusNotFound},
+	{dagkv.ErrUnknownDataset, "unknown_dataset", http.StatusNotFound},
 	{dagkv.ErrConditionFailed, "condition_failed", http.StatusPreconditionFailed},
 	{dagkv.ErrCursorExpired, "cursor_expired", http.StatusGone},
 	{dagkv.ErrNotReady, "not_ready", http.StatusServiceUnavailable},

@@ -25,6 +25,10 @@ const (
 	ConflictsHeader = "Dagkv-Conflicts"
 	// CursorHeader is the cursor of the start of a watch.
 	CursorHeader = "Dagkv-Cursor"
+	// DatasetsPath, a slash and a name take the place of /v1 for that dataset.
+	DatasetsPath = "/v1/datasets"
+	// DatasetParameter selects a dataset too.
+	DatasetParameter = "dataset"
 	// ViewTokenParameter carries the view token in the URL of the status page.
 	ViewTokenParameter = "view"
 )
@@ -77,6 +81,18 @@ type AddRevocationResponse struct {
 // RevocationsResponse is the body of GET /v1/revocations.
 type RevocationsResponse struct {
 	Revocations []dagkv.Revocation `json:"revocations"`
+}
+
+// DatasetsResponse is the body of GET /v1/datasets. Name and Role are the node's.
+type DatasetsResponse struct {
+	Name     string                `json:"name"`
+	Role     string                `json:"role"`
+	Datasets []dagkv.DatasetStatus `json:"datasets"`
+}
+
+// CreateDatasetResponse is the response to POST /v1/datasets/{name}.
+type CreateDatasetResponse struct {
+	Genesis dagkv.BlockID `json:"genesis"`
 }
 
 // CreateTokenRequest is the body of POST /v1/tokens.

@@ -1,5 +1,5 @@
 // @ts-check
-// Elements, formats and tables. The server concatenates common.js, node.js, fleet.js, records.js and main.js into one script.
+// Elements, formats and tables. The server concatenates common.js, node.js, datasets.js, fleet.js, records.js and main.js into one script.
 // All text from the node reaches the page through textContent. The Content-Security-Policy forbids innerHTML.
 
 /**

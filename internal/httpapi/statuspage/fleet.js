@@ -4,7 +4,7 @@
 /**
  * @typedef {{current: number, updating: number, offline: number, attention: number}} Counts
  * @typedef {Counts & {time: string}} FleetSample
- * @typedef {{name: string, role: string, version: string, is_connected: boolean, relay: string, last_contact: string, lag_blocks: number,
+ * @typedef {{dataset: string, name: string, role: string, version: string, is_connected: boolean, relay: string, last_contact: string, lag_blocks: number,
  *   unreplicated_blocks: number, condition: string, severity: string, label: string, action?: string}} Device
  * @typedef {{verdict: {severity: string, headline: string, detail: string, counts: Counts}, devices: Device[], match_count: number,
  *   history: FleetSample[]}} FleetSummary
@@ -21,7 +21,7 @@ let showsAllDevices = false;
 
 /** @returns {string} */
 function buildFleetPath() {
-  const query = new URLSearchParams({ name: deviceFilter.value.trim(), condition: conditionFilter.value, window: chartWindow.value });
+  const query = new URLSearchParams({ dataset: "*", name: deviceFilter.value.trim(), condition: conditionFilter.value, window: chartWindow.value });
   if (showsAllDevices) query.set("limit", "0");
   return `v1/status/fleet?${query}`;
 }
@@ -57,6 +57,9 @@ function formatLastContact(device) {
 /** A disconnected device may have written more since its last report. @param {Device} device @returns {string} */
 const formatUnsentChanges = (device) => formatCount(device.unreplicated_blocks) + (device.is_connected ? "" : " when last heard");
 
+/** A row is that of the dataset in which the device is worst off. @param {Device} device @returns {string} */
+const formatCondition = (device) => (hasNamedDatasets() && device.severity !== "ok" ? `${device.label} (${device.dataset})` : device.label);
+
 /** @param {FleetSummary} summary */
 function renderDevices({ devices, match_count: matchCount }) {
   const isTruncated = devices.length < matchCount;
@@ -65,7 +68,7 @@ function renderDevices({ devices, match_count: matchCount }) {
   findElement("#show-all").hidden = !isTruncated;
   renderTable("#devices", [
     { title: "Device", className: "name", format: (device) => device.name },
-    { title: "Status", className: "status", format: (device) => device.label, getSeverity: getMarkerSeverity },
+    { title: "Status", className: "status", format: formatCondition, getSeverity: getMarkerSeverity },
     { title: "Last heard", className: "number", format: formatLastContact },
     { title: "Writes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
     { title: "Unsent writes", className: "number", format: formatUnsentChanges },
@@ -81,6 +84,7 @@ function renderFleet(summary) {
   findElement("#verdict").dataset.severity = summary.verdict.severity;
   setText("#verdict strong", summary.verdict.headline);
   setText("#verdict span", summary.verdict.detail);
+  findElement("#chart").hidden = summary.history.length < 2 && hasNamedDatasets(); // A token for some datasets gets no history.
   renderFleetChart(summary.history);
   renderDevices(summary);
 }

@@ -1,6 +1,7 @@
 // @ts-check
 // The token, polling, and the banner that says when the figures are out of date.
 
+const DATASET_INTERVAL_MS = 2000;
 const FLEET_INTERVAL_MS = 2000;
 const CONFLICT_INTERVAL_MS = 3000;
 const UNSENT_INTERVAL_MS = 3000;
@@ -73,6 +74,13 @@ class Poller {
     renderStaleness();
   }
 
+  /** Also discards the result of a pending request. */
+  stop() {
+    clearTimeout(this.timer);
+    this.requestCount++;
+    this.requestTime = this.failure = undefined;
+  }
+
   /** @returns {boolean} */
   isStale() {
     return this.failure !== undefined || (this.requestTime !== undefined && Date.now() - this.requestTime >= UNRESPONSIVE_MS);
@@ -81,11 +89,27 @@ class Poller {
 
 const fleetPoller = new Poller(buildFleetPath, FLEET_INTERVAL_MS, renderFleet);
 const conflictPoller = new Poller(buildConflictPath, CONFLICT_INTERVAL_MS, renderConflicts);
-const unsentPoller = new Poller(() => "v1/status/unsent", UNSENT_INTERVAL_MS, (summary) => { unsentSummary = summary; });
-const statusPoller = new Poller(() => "v1/status", STATUS_INTERVAL_MS, (/** @type {Status} */ status) => {
-  if (status.role === "relay" && fleetPoller.requestCount === 0) fleetPoller.poll();
-  renderStatus(status);
+const unsentPoller = new Poller(() => buildDatasetPath("v1/status/unsent"), UNSENT_INTERVAL_MS, (summary) => { unsentSummary = summary; });
+const statusPoller = new Poller(() => buildDatasetPath("v1/status"), STATUS_INTERVAL_MS, renderStatus);
+const datasetPoller = new Poller(() => "v1/status/datasets", DATASET_INTERVAL_MS, (/** @type {DatasetSummary} */ summary) => {
+  heldDatasets = summary.datasets;
+  if (summary.role === "relay" && fleetPoller.requestCount === 0) fleetPoller.poll();
+  if (chooseDataset() !== shownDataset) showDataset();
+  renderDatasets(summary);
 });
+
+/** Discards what the page shows of the previous dataset. */
+function showDataset() {
+  datasetSelect.value = shownDataset = chooseDataset();
+  samples = [];
+  unsentSummary = undefined;
+  conflictPageEnds = [];
+  lookupCount++;
+  getSelection()?.removeAllRanges();
+  findElement("#record").hidden = findElement("#conflicts table").hidden = true;
+  for (const poller of [statusPoller, conflictPoller, unsentPoller]) shownDataset ? poller.poll() : poller.stop();
+  if (lookupInput.value && shownDataset) lookUpRecord(lookupInput.value);
+}
 
 /** Shows the token's form in section. @param {HTMLElement} section */
 function requestToken(section) {
@@ -104,7 +128,7 @@ function storeToken(token) {
 
 async function submitToken() {
   const token = tokenInput.value.trim();
-  const [result] = await Promise.allSettled([fetchJSON("v1/status", token)]);
+  const [result] = await Promise.allSettled([fetchJSON("v1/status/datasets", token)]);
   if (result.status === "rejected") {
     setText("#token-message", result.reason instanceof StatusError ? "This device does not accept that token." : "The token is malformed, or the device is not answering.");
     return;
@@ -113,25 +137,30 @@ async function submitToken() {
   tokenInput.value = "";
   setText("#token-message", "");
   findElement("#token-form").hidden = true;
-  statusPoller.failure = undefined;
-  for (const poller of [statusPoller, conflictPoller, unsentPoller]) poller.poll();
-  if (lookupInput.value) lookUpRecord(lookupInput.value);
+  // The new token may cover other datasets.
+  heldDatasets = result.value.datasets;
+  datasetPoller.failure = undefined;
+  datasetPoller.poll();
+  showDataset();
 }
+
+/** The next list of datasets explains such a failure. @param {unknown} failure @returns {boolean} */
+const isAboutAccess = (failure) => isRefusal(failure) || (failure instanceof StatusError && failure.status === 404);
 
 function renderStaleness() {
   // A node that is not ready has no conflict list, which says nothing about the other figures.
   if (conflictPoller.failure !== undefined) setText("#conflicts .summary", isRefusal(conflictPoller.failure) ? "need a token with read access" : "unavailable");
   if (unsentPoller.failure !== undefined) unsentSummary = undefined;
-  const isSignedOut = isRefusal(statusPoller.failure);
+  const isSignedOut = isRefusal(datasetPoller.failure);
   document.body.classList.toggle("signed-out", isSignedOut);
   findElement("#sign-in").hidden = !isSignedOut;
   if (isSignedOut) {
-    setText("#sign-in strong", enteredToken ? "This token is no longer valid" : statusPoller.hasSucceeded ? "This link is no longer valid"
+    setText("#sign-in strong", enteredToken ? "This token is no longer valid" : datasetPoller.hasSucceeded ? "This link is no longer valid"
       : viewToken ? "This link does not open the status page" : "The status page needs a token");
     findElement("#record").hidden = true;
     requestToken(findElement("#sign-in"));
   }
-  const poller = isSignedOut ? undefined : [statusPoller, fleetPoller].find((candidate) => candidate.isStale() && !isRefusal(candidate.failure));
+  const poller = isSignedOut ? undefined : [statusPoller, datasetPoller, fleetPoller].find((candidate) => candidate.isStale() && !isAboutAccess(candidate.failure));
   document.body.classList.toggle("stale", poller !== undefined);
   findElement("#stale").hidden = poller === undefined;
   if (!poller) return;
@@ -174,6 +203,6 @@ findElement("#show-all").addEventListener("click", () => {
   fleetPoller.poll();
 });
 setInterval(renderStaleness, STATUS_INTERVAL_MS / 2);
-statusPoller.poll();
-conflictPoller.poll();
-unsentPoller.poll();
+datasetSelect.addEventListener("change", () => selectDataset(datasetSelect.value));
+addEventListener("hashchange", showDataset);
+datasetPoller.poll();

@@ -29,7 +29,7 @@ const ERROR_PHRASES = [
   [/\bTLS handshake: /g, "no secure connection: "], [/\b(remote error: )?tls: /g, ""],
   [/\b(dial|read|write) tcp[46]?( \S+)?: ((connect|read|write): )?/g, ""],
   [/\b(i\/o timeout|context deadline exceeded)\b/g, "no answer in time"], [/\bconnection refused\b/g, "nothing is listening at that address"],
-  [/(?<=^|: )((unexpected )?EOF|connection reset by peer|broken pipe)\b/g, "the other device closed the connection"],
+  [/(?<=^|: )(connection closed by the peer: )?((unexpected )?EOF|connection reset by peer|broken pipe)\b/g, "the other device closed the connection"],
 ];
 
 /** @param {string} text @returns {string} */
@@ -81,10 +81,13 @@ function renderPlots() {
       { name: "unsent", getValue: (index) => samples[index].unreplicated }]));
 }
 
+/** @param {string} code @returns {string} */
+const formatHealthCode = (code) => HEALTH_LABELS[code] ?? code[0].toUpperCase() + code.slice(1).replaceAll("_", " ");
+
 /** @param {Health} health */
 function renderHealth(health) {
   findElement("#health").dataset.severity = health.severity;
-  setText("#health-code", HEALTH_LABELS[health.code] ?? health.code[0].toUpperCase() + health.code.slice(1).replaceAll("_", " "));
+  setText("#health-code", formatHealthCode(health.code));
   setText("#health-message", simplifyError(health.message));
   setText("#health-action", health.action ?? "");
 }
@@ -104,9 +107,13 @@ function describeUnsentChanges(status) {
 
 /** Writes in flight on a current node are routine, and would make the banner flicker. @param {Status} status */
 function renderUnsentChanges(status) {
-  const hasOnlyCopy = status.unreplicated_blocks > 0 && status.health.code !== "current";
+  const hasUnsentWrites = (/** @type {Dataset | Status} */ dataset) => dataset.unreplicated_blocks > 0 && dataset.health.code !== "current";
+  // A reset erases all datasets.
+  const otherCount = heldDatasets.filter((dataset) => dataset.name !== shownDataset && hasUnsentWrites(dataset)).reduce((sum, dataset) => sum + dataset.unreplicated_blocks, 0);
+  const hasOnlyCopy = hasUnsentWrites(status) || otherCount > 0;
+  const description = otherCount > 0 ? `${formatWriteCount(otherCount + status.unreplicated_blocks)} not sent` : describeUnsentChanges(status);
   findElement("#unsent").hidden = !hasOnlyCopy && (status.unconfirmed_blocks === 0 || status.health.code !== "no_relay");
-  setText("#unsent strong", hasOnlyCopy ? describeUnsentChanges(status) : `${formatWriteCount(status.unconfirmed_blocks)} not on a relay`);
+  setText("#unsent strong", hasOnlyCopy ? description : `${formatWriteCount(status.unconfirmed_blocks)} not on a relay`);
   setText("#unsent span", hasOnlyCopy ? `This ${status.role} may have the only copy. Keep it connected; do not reset this ${status.role}.`
     : "Only tablets may have a copy. Connect one of them to a relay; do not reset this tablet.");
 }
@@ -169,10 +176,7 @@ function renderStatus(status) {
   samples = hasRestarted ? [] : samples.filter((sample) => time - sample.time <= PLOT_WINDOW_MS + STATUS_INTERVAL_MS);
   samples.push({ time, counters: status.counters, lag: status.lag_blocks, unreplicated: status.unreplicated_blocks });
 
-  document.title = `${status.name} · dagkv`;
-  setText("#node-name", status.name);
-  setText("#node-role", status.role);
-  setText("#health h2", `This ${status.role}`);
+  setText("#health h2", `This ${status.role}${hasNamedDatasets() ? `, in the dataset ${shownDataset}` : ""}`);
   setText("#dataset", abbreviateIdentifier(status.dataset));
   setText("#heads-digest", abbreviateIdentifier(status.heads_digest));
   findElement("#totals").replaceChildren(...Object.entries({

@@ -22,7 +22,7 @@ let shownRecord;
 let lookupCount = 0;
 
 /** @returns {string} */
-const buildConflictPath = () => `v1/status/conflicts?${new URLSearchParams({ search: conflictSearch.value.trim(), start_after: conflictPageEnds.at(-1) ?? "" })}`;
+const buildConflictPath = () => buildDatasetPath("v1/status/conflicts", { search: conflictSearch.value.trim(), start_after: conflictPageEnds.at(-1) ?? "" });
 
 /** @param {ConflictEntry} conflict @returns {string} */
 function formatOtherAuthors({ authors, version_count: versionCount }) {
@@ -87,7 +87,7 @@ function renderRecord(record) {
   findElement("#record").hidden = false;
   setText("#record h3", record.key);
   setText("#record-state", state === "deleted" ? "This record is deleted." : state === "present" ? `As of ${formatOriginTime({ time: new Date().toISOString() })}`
-    : `No record has this key.${record.similar_keys.length > 0 ? " These start with it:" : ""}`);
+    : `No record${hasNamedDatasets() ? ` of the dataset ${shownDataset}` : ""} has this key.${record.similar_keys.length > 0 ? " These start with it:" : ""}`);
   renderTable("#similar-keys", [{ title: "Record", className: "identifier wrap", format: (key) => key, activate: openRecord }], record.similar_keys);
   /** @type {Column<Member>} */
   const pathColumn = { title: "Field", className: "wrap", format: (member) => formatPath(member.path) };
@@ -112,7 +112,7 @@ function renderRecord(record) {
 async function lookUpRecord(key, startAfter = "") {
   const lookupNumber = ++lookupCount;
   setText("#lookup-message", "Looking it up…");
-  const [result] = await Promise.allSettled([fetchJSON(`v1/status/record?${new URLSearchParams({ key, start_after: startAfter })}`)]);
+  const [result] = await Promise.allSettled([fetchJSON(buildDatasetPath("v1/status/record", { key, start_after: startAfter }))]);
   if (lookupNumber !== lookupCount) return;
   if (result.status === "fulfilled") {
     setText("#lookup-message", "");

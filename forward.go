@@ -1,0 +1,261 @@
+package dagkv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// A forwarder commits after forwardBatchKeys keys, or once it holds forwardBatchBytes.
+const forwardBatchKeys, forwardBatchBytes = 1000, 4 << 20
+
+// ForwardOptions selects what Forward copies.
+type ForwardOptions struct {
+	// Prefix selects the keys. They keep their names.
+	Prefix string
+	// To is the name of a dataset that this device may write.
+	To string
+	// Follow goes on with later edits, instead of ending after the present keys.
+	Follow bool
+}
+
+// ForwardProgress counts the work of one Forward so far. All of it is on stable storage.
+type ForwardProgress struct {
+	// KeyCount counts the keys that were compared, and VersionCount the versions that the destination lacked.
+	KeyCount     uint64 `json:"keys"`
+	VersionCount uint64 `json:"versions"`
+	// IsCopied says that the destination has all keys that this replica had at the start of the call.
+	IsCopied bool `json:"copied"`
+}
+
+// Forward copies the live versions of the selected keys, tombstones included, into another dataset of this node. Each keeps its version, author
+// and time, and supersedes only versions of this dataset. So a late edit here merges or conflicts with those made there, as it would within one dataset.
+// It keeps no state: after any interruption, a new call compares all keys, and writes what is missing. With Follow, it ends only with an error.
+func (n *Node) Forward(ctx context.Context, options ForwardOptions) iter.Seq2[ForwardProgress, error] {
+	return func(yield func(ForwardProgress, error) bool) {
+		f := &forwarder{source: n, options: options, carriers: map[carrierKey]*block.Block{}, report: func(progress ForwardProgress) bool { return yield(progress, nil) }}
+		if err := f.run(ctx); err != nil && !errors.Is(err, errIterationStopped) {
+			yield(f.progress, err)
+		}
+	}
+}
+
+type forwarder struct {
+	source, destination *Node
+	options             ForwardOptions
+	report              func(ForwardProgress) bool
+	progress            ForwardProgress
+
+	// carriers are not committed. The versions of one original block share one, so that a batch usually stays whole.
+	carriers     map[carrierKey]*block.Block
+	carrierBytes int
+}
+
+type carrierKey struct {
+	hashPrefix uint64
+	author     string
+}
+
+func (f *forwarder) run(ctx context.Context) (err error) {
+	if f.options.To == f.source.name {
+		return fmt.Errorf("%w: the source and the destination are both the dataset %q", ErrInvalid, f.options.To)
+	}
+	if f.destination, err = f.source.Dataset(f.options.To); err != nil {
+		return err
+	}
+	// The feed starts before the copy, so that no edit falls between them.
+	changes, err := f.source.Changes(ctx, ChangeOptions{Since: CursorNow, Prefix: f.options.Prefix, Follow: f.options.Follow, Gaps: true, Raw: true})
+	if err != nil {
+		return err
+	}
+	for startAfter := ""; !f.progress.IsCopied; {
+		keys, err := f.listKeys(ctx, startAfter)
+		if err == nil {
+			err = f.forwardKeys(ctx, keys, len(keys) < forwardBatchKeys)
+		}
+		if err != nil {
+			return err
+		} else if len(keys) > 0 {
+			startAfter = keys[len(keys)-1]
+		}
+	}
+	changedKeys := map[string]bool{}
+	for change, err := range changes {
+		if err != nil {
+			return err
+		}
+		for _, operation := range change.Operations {
+			changedKeys[operation.Key] = true
+		}
+		if change.Cursor != "" || len(changedKeys) >= forwardBatchKeys {
+			if err := f.forwardKeys(ctx, slices.Sorted(maps.Keys(changedKeys)), true); err != nil {
+				return err
+			}
+			clear(changedKeys)
+		}
+	}
+	return nil
+}
+
+// listKeys returns up to forwardBatchKeys keys after startAfter, also those that have only tombstones.
+func (f *forwarder) listKeys(ctx context.Context, startAfter string) (keys []string, err error) {
+	err = f.source.useData(ctx, func() (err error) {
+		scanner, err := f.source.store.NewScanner([]byte(f.options.Prefix), []byte(startAfter))
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, scanner.Close()) }()
+		for len(keys) < forwardBatchKeys {
+			key, _, err := scanner.Next()
+			if key == nil || err != nil {
+				return err
+			}
+			keys = append(keys, string(key))
+		}
+		return nil
+	})
+	return keys, err
+}
+
+// forwardKeys takes ascending keys, and reports the progress once they are saved.
+func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isCopied bool) error {
+	for _, key := range keys {
+		err := f.addKey(ctx, key)
+		if err == nil && f.carrierBytes >= forwardBatchBytes {
+			err = f.commit(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("forward key %.64q: %w", key, err)
+		}
+	}
+	if err := f.commit(ctx); err != nil {
+		return err
+	}
+	f.progress.KeyCount, f.progress.IsCopied = f.progress.KeyCount+uint64(len(keys)), isCopied
+	if !f.report(f.progress) {
+		return errIterationStopped
+	}
+	return nil
+}
+
+// addKey adds the operations that give the destination the source's live versions of key.
+func (f *forwarder) addKey(ctx context.Context, key string) error {
+	var present []store.Entry
+	if err := f.destination.useVersions(ctx, key, func(live []store.Entry) error {
+		present = live
+		return nil
+	}); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	var copies []*block.Block
+	err := f.source.useVersions(ctx, key, func(live []store.Entry) error {
+		stale, err := f.listSuperseded([]byte(key), live, present)
+		for copies = nil; len(live) > 0 && err == nil; live, stale = live[1:], nil {
+			entry := live[0]
+			if len(stale) == 0 && containsVersion(present, entry.Version) {
+				continue
+			}
+			var content store.Content
+			content, err = f.source.store.ReadContent([]byte(key), entry)
+			copies = append(copies, &block.Block{
+				Time: entry.Version.Time, Author: bytes.Clone(content.Author), Origin: &block.Origin{HashPrefix: entry.Version.HashPrefix},
+				Operations: []block.Operation{{Key: []byte(key), Value: bytes.Clone(content.Value), Deleted: entry.Deleted, Supersedes: stale}},
+			})
+		}
+		return err
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil // It has been purged.
+	} else if err == nil {
+		for _, copied := range copies {
+			f.addCarrier(copied)
+		}
+	}
+	return err
+}
+
+// listSuperseded returns, in ascending order, those of the destination's versions present that the source has had, and has superseded by one of live.
+// A version that the source no longer recognizes stays in the destination as a conflict.
+func (f *forwarder) listSuperseded(key []byte, live, present []store.Entry) (superseded []block.Version, err error) {
+	source := f.source.store
+	for _, entry := range slices.Backward(present) {
+		version := entry.Version
+		if version.Time >= live[0].Version.Time || containsVersion(live, version) {
+			continue
+		}
+		// The name of a superseded version outlasts its block, and the block outlasts the last 16 names of a key.
+		isSuperseded, err := source.IsSuperseded(key, version, block.Dot{})
+		if err == nil && !isSuperseded {
+			isSuperseded, err = isStoredAndSuperseded(source, key, version)
+		}
+		if err != nil {
+			return nil, err
+		} else if isSuperseded {
+			superseded = append(superseded, version)
+		}
+	}
+	return superseded, nil
+}
+
+// isStoredAndSuperseded reports whether source has the block that wrote a version of key, and that is not live. The caller has locked the positions.
+func isStoredAndSuperseded(source *store.Store, key []byte, version block.Version) (bool, error) {
+	// Another forwarder may have copied a version that is only now arriving here, so live must include its block.
+	end := source.View().End
+	live, err := source.FindVersions(key)
+	if err != nil || containsVersion(live, version) {
+		return false, err
+	}
+	positions, err := source.FindVersionPositions(key, version)
+	walk, step := &versionWalk{store: source, key: key}, &walkStep{}
+	for i := 0; i < len(positions) && err == nil && !step.hasBlock; i++ {
+		if err = walk.readBlock(positions[i], version, step); errors.Is(err, store.ErrPruned) {
+			err = nil
+		}
+	}
+	return step.hasBlock && (step.position < end || store.IsFilledPosition(step.position)), err
+}
+
+func containsVersion(entries []store.Entry, version block.Version) bool {
+	return slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Version == version })
+}
+
+// addCarrier takes a carrier of one operation, whose key is the greatest so far.
+func (f *forwarder) addCarrier(added *block.Block) {
+	f.carrierBytes += added.Size()
+	origin := carrierKey{added.Origin.HashPrefix, string(added.Author)}
+	carrier := f.carriers[origin]
+	if carrier == nil {
+		carrier = &block.Block{Time: added.Time, Author: added.Author, Origin: added.Origin}
+		f.carriers[origin] = carrier
+	}
+	added.Operations[0].Time = added.Time
+	carrier.Time, carrier.Operations = min(carrier.Time, added.Time), append(carrier.Operations, added.Operations[0])
+}
+
+// commit also runs without carriers, so that a destination without write access is refused at once.
+func (f *forwarder) commit(ctx context.Context) error {
+	carriers := slices.SortedFunc(maps.Values(f.carriers), func(a, b *block.Block) int { return a.GetVersion(0, nil).Compare(b.GetVersion(0, nil)) })
+	for _, carrier := range carriers {
+		for i := range carrier.Operations {
+			if carrier.Operations[i].Time == carrier.Time {
+				carrier.Operations[i].Time = 0
+			}
+		}
+	}
+	clear(f.carriers)
+	f.carrierBytes = 0
+	return f.destination.useData(ctx, func() error {
+		return f.destination.useWriteAccess(func() error {
+			addedCount, err := f.destination.store.CarryForeign(carriers)
+			f.progress.VersionCount += addedCount
+			return err
+		})
+	})
+}
