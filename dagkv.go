@@ -157,7 +157,7 @@ func (n *Node) openReplica() error {
 	if err := claimSubdirectories(n.options.DataDirectory); err != nil {
 		return err
 	}
-	storeOptions := store.Options{Directory: n.options.DataDirectory, Author: n.credentials.Name, Logger: n.logger}
+	storeOptions := store.Options{Directory: n.options.DataDirectory, Author: n.credentials.Name, Logger: n.logger, LimitDivisor: n.getLimitDivisor()}
 	if n.isRelay() {
 		storeOptions.CacheBytes, storeOptions.LiveCacheBytes = relayCacheBytes, relayCacheBytes
 		storeOptions.IsRelay = true

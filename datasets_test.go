@@ -484,7 +484,7 @@ func TestRemovedRelayHandsOverAndIsNotAwaited(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestHeadOfficeRelayHoldsEveryDatasetAndNoTabletFollowsIt(t *testing.T) {
+func TestHeadOfficeRelayHoldsEveryDatasetAndNoTabletNeedsIt(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.configure = func(options *dagkv.Options) { options.DisableDiscovery = false }
 	relay := fleet.openReady("relay", identity.RoleRelay)
@@ -493,7 +493,7 @@ func TestHeadOfficeRelayHoldsEveryDatasetAndNoTabletFollowsIt(t *testing.T) {
 	fleet.addGrant(relay, "office", "*:read")
 	fleet.createDataset("south", relay)
 	waitForDatasets(t, office, "default:write north:read south:read")
-	_, north := fleet.openGranted("tablet", "north", relay)
+	tablet, north := fleet.openGranted("tablet", "north", relay)
 	putValue(t, north, "key", "value")
 	officeNorth := waitForDataset(t, office, "north")
 	waitForKey(t, officeNorth, "key")
@@ -501,6 +501,11 @@ func TestHeadOfficeRelayHoldsEveryDatasetAndNoTabletFollowsIt(t *testing.T) {
 	if peers := north.Status().Peers; len(peers) != 1 || peers[0].Name != "relay" {
 		t.Errorf("peers = %+v", peers)
 	}
+
+	requireNoError(t, errors.Join(office.Close(), tablet.Close(), os.RemoveAll(fleet.options["tablet"].DataDirectory)))
+	_, err := waitForDataset(t, fleet.open("tablet", identity.RoleTablet, relay), "north").Get(t.Context(), "key")
+	requireNoError(t, err)
+	office = fleet.open("office", identity.RoleRelay)
 	fleet.addGrant(relay, "office")
 	waitForDatasets(t, office, "default:write")
 }

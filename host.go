@@ -24,6 +24,7 @@ import (
 	"github.com/norvane/dagkv/internal/statement/storage"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/transport"
 	"github.com/norvane/dagkv/internal/watermark"
 )
@@ -33,6 +34,7 @@ type host struct {
 	credentials *identity.Credentials
 	directory   dataset.Directory
 	readBudget  *readBudget
+	transfers   *transfer.Resources
 	revocations *revocation.Store
 	statements  *storage.Store
 	tokens      *apitoken.Store
@@ -59,6 +61,7 @@ func newHost(options Options, credentials *identity.Credentials) *host {
 		SharedRecords: []string{revocation.RecordName, storage.RecordPrefix, apitoken.RecordName},
 	}
 	h.tokens = apitoken.NewStore(fileutil.Disk, filepath.Join(options.DataDirectory, control.DirectoryName))
+	h.transfers = transfer.NewResources(transfer.Config{IsRelay: h.isRelay()})
 	h.syncMode.Store(options.SyncMode)
 	h.root, h.closeOnce = h.newNode(context.Background(), DefaultDataset, options), sync.OnceValue(h.close)
 	return h
@@ -175,10 +178,12 @@ func (h *host) reportDeparture(left map[string]uint64) error {
 func (h *host) setRunning(n *Node, isRunning bool) {
 	h.nodeMutex.Lock()
 	defer h.nodeMutex.Unlock()
+	previousCount := max(1, len(h.nodes))
 	if delete(h.nodes, n); isRunning {
 		h.nodes[n] = struct{}{}
 		n.limitDownloads()
 	}
+	extraDatasetCount.Add(int64(max(1, len(h.nodes)) - previousCount))
 }
 
 func (h *host) listRunning() []*Node {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
@@ -28,7 +29,34 @@ const (
 	// Above maxHeapBytes, a reader that allocates minPacedBytes waits for a collection.
 	maxHeapBytes  = 88 << 20
 	minPacedBytes = 32 << 10
+
+	// Each dataset after the first raises those three limits by extraDatasetBytes.
+	extraDatasetBytes = 4 << 20
+	// The stores of a tablet with several datasets have a quarter of the usual limits. A relay's have an eighth, if it holds over maxFullSizeDatasets.
+	tabletLimitDivisor, relayLimitDivisor = 4, 8
+	maxFullSizeDatasets                   = 8
 )
+
+// extraDatasetCount counts the running datasets of the process, except one of each data directory.
+var extraDatasetCount atomic.Int64
+
+func getExtraBytes() int64 {
+	return extraDatasetBytes * min(extraDatasetCount.Load(), statement.MaxGrantedDatasets)
+}
+
+// getLimitDivisor returns store.Options.LimitDivisor. The default dataset opens before the statements are read, and may be the whole fleet's.
+func (n *Node) getLimitDivisor() int {
+	if n.isRelay() {
+		if n != n.root && len(n.statements.Set.ListDatasets(n.describeSelf())) > maxFullSizeDatasets {
+			return relayLimitDivisor
+		}
+		return 1
+	}
+	if n == n.root && !n.directory.HasFurtherDatasets() {
+		return 1
+	}
+	return tabletLimitDivisor
+}
 
 // isTabletProcess says that LimitTabletMemory manages the memory limit, so the heap is one tablet's.
 var isTabletProcess atomic.Bool
@@ -36,13 +64,13 @@ var isTabletProcess atomic.Bool
 // paceAllocation accompanies an allocation of sizeBytes by a reader, which still holds its slot. When the live heap is
 // near the soft limit, the runtime caps the collector's CPU time and stops slowing allocations, so garbage grows without bound.
 func paceAllocation(sizeBytes int) {
-	if sizeBytes >= minPacedBytes && isTabletProcess.Load() && readMetric("/memory/classes/heap/objects:bytes") > maxHeapBytes {
+	if sizeBytes >= minPacedBytes && isTabletProcess.Load() && readMetric("/memory/classes/heap/objects:bytes") > maxHeapBytes+getExtraBytes() {
 		runtime.GC()
 	}
 }
 
 // LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 42 MiB, and
-// TabletMemoryLimitBytes in a catch-up or while collections are frequent. It has no effect if GOMEMLIMIT
+// TabletMemoryLimitBytes in a catch-up or while collections are frequent, plus 4 MiB for each dataset after the first. It has no effect if GOMEMLIMIT
 // is set, and ends when debug.SetMemoryLimit sets another limit.
 func LimitTabletMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -54,8 +82,9 @@ func LimitTabletMemory() {
 }
 
 type memoryLimiter struct {
-	limitBytes     int64
-	lastCollection time.Time
+	// limitBytes is one of the two limits, and appliedBytes includes the share of further datasets.
+	limitBytes, appliedBytes int64
+	lastCollection           time.Time
 	// burst is a leaky bucket of collections.
 	burst                     float64
 	receivedBytes, chunkCount uint64
@@ -67,9 +96,9 @@ func (l *memoryLimiter) awaitCollection() {
 }
 
 func (l *memoryLimiter) handleCollection() {
-	if previous := l.limitBytes; readMemoryLimit() == previous {
+	if readMemoryLimit() == l.appliedBytes {
 		receivedBytes, chunkCount := syncer.CountReceived()
-		if l.recordCollection(time.Now(), receivedBytes, chunkCount); l.limitBytes != previous {
+		if l.recordCollection(time.Now(), receivedBytes, chunkCount); l.limitBytes+getExtraBytes() != l.appliedBytes {
 			l.applyLimit()
 		}
 		l.awaitCollection()
@@ -91,7 +120,8 @@ func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes, chunkCoun
 }
 
 func (l *memoryLimiter) applyLimit() {
-	debug.SetMemoryLimit(l.limitBytes)
+	l.appliedBytes = l.limitBytes + getExtraBytes()
+	debug.SetMemoryLimit(l.appliedBytes)
 	switch {
 	case os.Getenv("GOGC") != "":
 	case l.limitBytes == lowMemoryLimitBytes:

@@ -18,6 +18,12 @@ func (n *Node) isRevoked(name string) bool {
 	return isRevoked || name != n.credentials.Name && n.statements.Set.IsExcluded(name, n.name)
 }
 
+// isUnlistedRelay does not hold in the default dataset, in which any relay may have had tablets before the descriptor.
+func (n *Node) isUnlistedRelay(name string) bool {
+	descriptor := n.statements.Set.GetDescriptor(n.name)
+	return descriptor != nil && n.name != DefaultDataset && !descriptor.HasRelay(name) && !descriptor.HasFormerRelay(name)
+}
+
 func (n *Node) hasSeeds() bool { return len(n.options.Peers) > 0 || n.name != DefaultDataset }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {

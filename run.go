@@ -51,8 +51,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		n.revocations.ClearPreviouslyRevoked()
 	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
-		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials,
-		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
+		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials, Resources: n.transfers,
+		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, IsUnlistedRelay: n.isUnlistedRelay, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
 		PreviouslyRevoked: n.revocations.ListPreviouslyRevoked(),
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments,

@@ -49,6 +49,12 @@ func (d Directory) ListStored() ([]string, error) {
 	}), err
 }
 
+// HasFurtherDatasets reports whether any dataset but the default one has files.
+func (d Directory) HasFurtherDatasets() bool {
+	names, _ := d.getParent().List() // ListStored reports an error.
+	return len(names) > 0
+}
+
 // IsStored reports whether the closed dataset name has files. It first completes an interrupted erasure of them.
 func (d Directory) IsStored(name string) (bool, error) {
 	if name == statement.DefaultDataset {

@@ -3,6 +3,7 @@ package overlay
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -13,7 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/authority"
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/statement"
 )
 
 const namespaceVariable = "DAGKV_TEST_NETWORK_NAMESPACE"
@@ -127,5 +131,38 @@ func TestMDNSLabelIsNoHashOfPublicFields(t *testing.T) {
 	guess := sha256.Sum256([]byte(node.config.Credentials.FleetID() + "tablet-1" + network.Prefix.String()))
 	if label := node.buildMDNSInstance(network); strings.HasPrefix(hex.EncodeToString(guess[:]), label) {
 		t.Errorf("the label %s confirms a guess of the device name", label)
+	}
+}
+
+func TestMDNSJoinsOnlyTheHoldersOfADataset(t *testing.T) {
+	if !enterNamespace(t, "address add 192.0.2.1/24 dev site") {
+		return
+	}
+	fleet := newTestFleet(t)
+	fleet.Enroll(t, "relay", identity.RoleRelay)
+	nodes := map[*testNode]string{}
+	for name, dataset := range map[string]string{"first": "north", "second": "north", "other": "south"} {
+		nodes[startMDNSNode(t, fleet, name, identity.RoleTablet)] = dataset
+	}
+	signer, err := authority.Open(fleet.Directory)
+	requireNoError(t, err)
+	defer signer.Close()
+	for index, dataset := range []string{"north", "south"} {
+		_, err := signer.SignDescriptor(dataset, block.Hash{byte(index)}.String(), []statement.Relay{{Name: "relay", Address: "127.0.0.1:1"}})
+		requireNoError(t, err)
+	}
+	for node := range nodes {
+		node.mesh.Close()
+	}
+	for node, dataset := range nodes {
+		grant, err := signer.SignGrants(authority.GrantRequest{Device: node.name, Entries: []statement.Entry{{Dataset: dataset, Access: statement.AccessWrite}}})
+		requireNoError(t, errors.Join(err, node.AddStatements(grant)))
+		node.mesh = node.AddMesh(MeshConfig{Dataset: dataset, Serve: node.serve})
+	}
+	for node := range nodes {
+		expected := map[string][]string{"first": {"second"}, "second": {"first"}}[node.name]
+		if waitForPeers(t, node, expected...); node.name == "other" && node.countAddresses() > 0 {
+			t.Error("a tablet has discovered one of another dataset")
+		}
 	}
 }

@@ -20,6 +20,8 @@ type Identity struct {
 	IsRelay bool
 	// IsRevoked reports whether the fleet has revoked a device. Nothing waits for a revoked device. It may be nil.
 	IsRevoked func(name string) bool
+	// IsUnlisted reports whether a relay only copies the dataset from the others, and so has no tablet. It may be nil.
+	IsUnlisted func(name string) bool
 }
 
 func (i Identity) isRevoked(name string) bool { return i.IsRevoked != nil && i.IsRevoked(name) }

@@ -135,10 +135,22 @@ func (w *wait) update(table *Table, ownID uint64, check HeadChecker, tags *tagSo
 	}
 }
 
+// listRelays returns the awaited relays. An unlisted one has its blocks from the others, so a tablet needs it only if one of those is lost.
+func (w *wait) listRelays(table *Table) []string {
+	relays := table.ListRelays()
+	if table.owner.IsRelay || table.owner.IsUnlisted == nil || slices.ContainsFunc(w.lostNames, table.IsRelay) {
+		return relays
+	}
+	if listed := slices.DeleteFunc(slices.Clone(relays), table.owner.IsUnlisted); len(listed) > 0 {
+		return listed
+	}
+	return relays
+}
+
 // updateDevices keeps each answer whose question has named all of its device's open contacts.
 func (w *wait) updateDevices(table *Table, tags *tagSource) {
 	contactsByDevice := make(map[string][]Contact)
-	for _, name := range table.ListRelays() {
+	for _, name := range w.listRelays(table) {
 		contactsByDevice[name] = nil
 	}
 	for _, contact := range w.contacts {

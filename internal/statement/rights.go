@@ -1,9 +1,6 @@
 package statement
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 // Device is the identity that a certificate proves.
 type Device struct {
@@ -69,7 +66,7 @@ func (s *Set) IsExcluded(name, dataset string) bool {
 	if descriptor == nil {
 		return false
 	}
-	isKnown := s.get(GrantKey(name)) != nil || slices.ContainsFunc(descriptor.FormerRelays, func(former FormerRelay) bool { return former.Name == name })
+	isKnown := s.get(GrantKey(name)) != nil || descriptor.HasFormerRelay(name)
 	return isKnown && !s.getRights(Device{name, true}, dataset).MayConnect()
 }
 

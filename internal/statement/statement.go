@@ -114,6 +114,11 @@ func (d *Descriptor) HasRelay(name string) bool {
 	return slices.ContainsFunc(d.Relays, func(relay Relay) bool { return relay.Name == name })
 }
 
+// HasFormerRelay reports whether name is one of d.FormerRelays.
+func (d *Descriptor) HasFormerRelay(name string) bool {
+	return slices.ContainsFunc(d.FormerRelays, func(relay FormerRelay) bool { return relay.Name == name })
+}
+
 // GetGenesisID returns the ID of the genesis block of a valid descriptor.
 func (d *Descriptor) GetGenesisID() block.ID {
 	hash, _ := block.ParseHash(d.Genesis) // validate has parsed it.

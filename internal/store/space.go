@@ -150,7 +150,7 @@ func (s *Store) MeasureSpace() Space {
 }
 
 func (s *Store) readSpace() Space {
-	space := Space{UnlimitedBytes, reserveValueRuns * int64(s.options.ValueRunBytes)}
+	space := Space{UnlimitedBytes, reserveValueRuns * int64(s.options.ValueRunBytes*s.options.LimitDivisor)}
 	s.space.unmeasuredBytes.Store(0)
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil && usage.TotalBytes > 0 {
 		space = Space{int64(min(usage.AvailBytes, UnlimitedBytes)), int64(min(uint64(space.ReserveBytes), usage.TotalBytes/maxReserveDivisor))}

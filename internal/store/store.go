@@ -60,7 +60,9 @@ type Options struct {
 	CacheBytes int
 	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
 	LiveCacheBytes int
-	Logger         *slog.Logger
+	// LimitDivisor, if set, divides MemtableEntries, ValueRunBytes and both caches, for a store that shares its process. The reserve of the disk stays.
+	LimitDivisor int
+	Logger       *slog.Logger
 	// Now dates the blocks that a rebuild or a snapshot finds missing.
 	Now func() time.Time
 	// Random supplies the random part of each new writer.
@@ -85,6 +87,10 @@ func (o *Options) applyDefaults() {
 	}
 	if o.LiveCacheBytes == 0 {
 		o.LiveCacheBytes = o.CacheBytes / 6
+	}
+	o.LimitDivisor = max(1, o.LimitDivisor)
+	for _, limit := range []*int{&o.MemtableEntries, &o.ValueRunBytes, &o.CacheBytes, &o.LiveCacheBytes} {
+		*limit /= o.LimitDivisor
 	}
 	if o.Now == nil {
 		o.Now = time.Now

@@ -92,7 +92,7 @@ func (r *Replica) loadDevices(state State) error {
 			saved[slot] = nil
 		}
 	}
-	r.devices.table = readiness.NewTable(readiness.Identity{Name: r.config.Name, IsRelay: r.config.IsRelay, IsRevoked: r.config.IsRevoked}, saved)
+	r.devices.table = readiness.NewTable(readiness.Identity{Name: r.config.Name, IsRelay: r.config.IsRelay, IsRevoked: r.config.IsRevoked, IsUnlisted: r.config.IsUnlistedRelay}, saved)
 	if err == nil && r.store.View().End == 0 {
 		var dataset []byte
 		dataset, err = r.store.GetSetting(deviceDatasetSetting)

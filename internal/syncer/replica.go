@@ -36,6 +36,8 @@ type Config struct {
 	Name    string
 	IsRelay bool
 	Store   *store.Store
+	// Resources, if set, are shared with the replicas of other datasets.
+	Resources *transfer.Resources
 	// FS and Directory hold partly received blocks and snapshots.
 	FS        vfs.FS
 	Directory string
@@ -53,6 +55,8 @@ type Config struct {
 	PreviouslyRevoked []string
 	// IsRevoked and GetHealth may be nil. IsRevoked must not block or call the replica.
 	IsRevoked func(name string) bool
+	// IsUnlistedRelay is readiness.Identity.IsUnlisted, under the same rules.
+	IsUnlistedRelay func(name string) bool
 	// GetHealth returns what the relays report for this node. Only Tick calls it.
 	GetHealth func(now time.Time) readiness.OwnHealth
 	// Release is the version of dagkv that they report.
@@ -198,7 +202,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		r.logger = slog.New(queuedHandler{r.logs.handler, &r.logs})
 	}
 	r.server = transfer.NewServer(transfer.Config{
-		Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, FS: config.FS, SegmentDirectory: config.SegmentDirectory,
+		Store: r.store, IsRelay: config.IsRelay, Resources: config.Resources, Synchronous: config.Synchronous, FS: config.FS, SegmentDirectory: config.SegmentDirectory,
 		DictionaryEditBytes: config.DictionaryEditBytes, SegmentBlocks: config.SegmentBlocks, UsesAllEdits: config.UsesAllEdits, Logger: r.logger,
 	})
 	var err error

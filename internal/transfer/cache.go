@@ -32,10 +32,21 @@ type packCache struct {
 	sampler    pack.Sampler
 	references pack.ReferenceIndex
 
-	mutex      sync.Mutex
-	entries    *simplelru.LRU[packKey, *cachedPack]
-	size       int
+	*packLRU
+	// packLRU.mutex guards pushSource.
 	pushSource pushSource
+}
+
+// packLRU has the entries of all the caches of a process.
+type packLRU struct {
+	mutex   sync.Mutex
+	entries *simplelru.LRU[ownedKey, *cachedPack]
+	size    int
+}
+
+type ownedKey struct {
+	owner *packCache
+	packKey
 }
 
 type packKey struct {
@@ -59,23 +70,23 @@ type cachedPack struct {
 	size       int
 }
 
-func newPackCache(isRelay bool) *packCache {
-	c, maxCount := new(packCache), maxTabletPackCount
+func newPackLRU(isRelay bool) *packLRU {
+	c, maxCount := new(packLRU), maxTabletPackCount
 	if isRelay || defect.IsEnabled(defect.UnboundedLivePacks) {
 		maxCount = maxRelayPackCount
 	}
 	// NewLRU fails only for a size below 1.
-	c.entries, _ = simplelru.NewLRU(maxCount, func(_ packKey, evicted *cachedPack) { c.size -= evicted.size })
+	c.entries, _ = simplelru.NewLRU(maxCount, func(_ ownedKey, evicted *cachedPack) { c.size -= evicted.size })
 	return c
 }
 
 func (c *packCache) getEntry(key packKey) *cachedPack {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry, found := c.entries.Get(key)
+	entry, found := c.entries.Get(ownedKey{c, key})
 	if !found {
 		entry = new(cachedPack)
-		c.entries.Add(key, entry)
+		c.entries.Add(ownedKey{c, key}, entry)
 	}
 	return entry
 }
@@ -84,7 +95,7 @@ func (c *packCache) getEntry(key packKey) *cachedPack {
 func (c *packCache) addSize(key packKey, entry *cachedPack, size int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if current, _ := c.entries.Peek(key); current != entry {
+	if current, _ := c.entries.Peek(ownedKey{c, key}); current != entry {
 		return
 	}
 	entry.size = size
@@ -97,13 +108,17 @@ func (c *packCache) addSize(key packKey, entry *cachedPack, size int) {
 func (c *packCache) removeEntry(key packKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries.Remove(key)
+	c.entries.Remove(ownedKey{c, key})
 }
 
 func (c *packCache) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries.Purge()
+	for _, key := range c.entries.Keys() {
+		if key.owner == c {
+			c.entries.Remove(key)
+		}
+	}
 	c.pushSource = pushSource{}
 }
 

@@ -22,6 +22,8 @@ const bulkLeaseDuration = 200 * time.Millisecond
 type Config struct {
 	Store   *store.Store
 	IsRelay bool
+	// Resources, if set, are shared with the servers of other datasets.
+	Resources *Resources
 	// FS and SegmentDirectory hold a relay's sealed segments.
 	FS               vfs.FS
 	SegmentDirectory string
@@ -36,7 +38,20 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// Server has what the senders of one node share. It is safe for concurrent use.
+// Resources limit the memory and the cores of all the servers that use them.
+type Resources struct {
+	packs *packLRU
+	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
+	bulkSlots chan struct{}
+	budgets   memoryBudgets
+}
+
+// NewResources returns those of one process. It uses only config.IsRelay and config.Synchronous.
+func NewResources(config Config) *Resources {
+	return &Resources{newPackLRU(config.IsRelay), make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), newMemoryBudgets(&config)}
+}
+
+// Server has what the senders of one replica share. It is safe for concurrent use.
 type Server struct {
 	config Config
 	reader storeReader
@@ -47,20 +62,20 @@ type Server struct {
 	trainer  dictionaryTrainer
 	// compactCount counts the compact packs that have been encoded.
 	compactCount atomic.Uint64
-	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
-	bulkSlots chan struct{}
-	budgets   memoryBudgets
+	*Resources
 }
 
 // NewServer returns a server of config.Store.
 func NewServer(config Config) *Server {
+	if config.Resources == nil {
+		config.Resources = NewResources(config)
+	}
 	return &Server{
 		config:    config,
 		reader:    storeReader{config.Store, &timeoutRunner{isSynchronous: config.Synchronous, hung: make(map[any]struct{})}},
-		cache:     newPackCache(config.IsRelay),
+		cache:     &packCache{packLRU: config.Resources.packs},
 		segments:  newSegmentSet(&config),
-		budgets:   newMemoryBudgets(&config),
-		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		Resources: config.Resources,
 	}
 }
 
