@@ -530,8 +530,8 @@ func TestReaderIsListedAndIsNoCopy(t *testing.T) {
 			return device.Name == "reader" && device.Health == dagkv.HealthCurrent && device.LagBlocks == 0
 		})
 	})
-	if count := catalogue.Status().UnreplicatedBlocks; count < 2 {
-		t.Errorf("the relay has %d unreplicated blocks, so the reader has confirmed some", count)
+	if status := catalogue.Status(); status.UnreplicatedBlocks < 2 || !strings.Contains(status.Health.Message, "only reads") {
+		t.Errorf("the relay has %d unreplicated blocks and the health %+v", status.UnreplicatedBlocks, status.Health)
 	}
 
 	// The reader is now ahead of a restored relay.

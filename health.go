@@ -131,6 +131,9 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 	case !download.IsInFlight() || status.MissingBlocks+status.StagedBlocks > 0 && !isAbandoned(status):
 		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d waiting for earlier ones, %d missing",
 			formatCount(status.LagBlocks, "block"), describeBacklog(download), status.StagedBlocks, status.MissingBlocks), ""}
+	case status.UnreplicatedBlocks > 0 && peers.readerCount == peers.connectedCount:
+		return Health{HealthCurrent, SeverityOK, "in sync with " + formatCount(peers.readerCount, "peer") + "; " + describeUnreplicatedBlocks(status) +
+			", since a peer that only reads is no copy", ""}
 	case !upload.IsInFlight():
 		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status) + describeBacklog(upload), ""}
 	}
@@ -170,7 +173,8 @@ var refusalActions = map[Refusal]string{
 }
 
 type peerSummary struct {
-	connectedCount uint64
+	// readerCount is the part of connectedCount that may only read.
+	connectedCount, readerCount uint64
 	// lastContact is the latest time at which a peer is known to have been connected.
 	lastContact time.Time
 	// errorSuffix describes one failed connection, for the end of a message.
@@ -189,7 +193,9 @@ func summarizePeers(peers []PeerStatus) peerSummary {
 			action = refusalActions[peer.Refusal]
 		}
 		if peer.Connected {
-			summary.connectedCount++
+			if summary.connectedCount++; peer.ReadOnly {
+				summary.readerCount++
+			}
 		} else if peer.LastError != "" && (summary.errorSuffix == "" || summary.refusalAction == "" && action != "") {
 			summary.errorSuffix, summary.refusalAction = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError), action
 		}

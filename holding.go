@@ -169,6 +169,16 @@ func (n *Node) limitReplica(replica *syncer.Replica) {
 	replica.SetDownloadsPaused(n.isDownloadPaused)
 }
 
+// getDatasetSyncMode is SyncUploadOnly for a dataset that is being left, whose peers announce nothing new.
+func (n *Node) getDatasetSyncMode() SyncMode {
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	if mode := n.GetSyncMode(); mode != SyncFull || !n.isLeaving || n.needsDownload {
+		return mode
+	}
+	return SyncUploadOnly
+}
+
 func (n *Node) limitDownloads() { n.changeDownloads(func() {}) }
 
 // useWriteAccess keeps the node's grant from ending while write runs.

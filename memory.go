@@ -31,7 +31,7 @@ const (
 	minPacedBytes = 32 << 10
 
 	// Each dataset after the first raises those three limits by extraDatasetBytes.
-	extraDatasetBytes = 4 << 20
+	extraDatasetBytes = 3 << 20
 	// The stores of a tablet with several datasets have a quarter of the usual limits. A relay's have an eighth, if it holds over maxFullSizeDatasets.
 	tabletLimitDivisor, relayLimitDivisor = 4, 8
 	maxFullSizeDatasets                   = 8
@@ -70,7 +70,7 @@ func paceAllocation(sizeBytes int) {
 }
 
 // LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 42 MiB, and
-// TabletMemoryLimitBytes in a catch-up or while collections are frequent, plus 4 MiB for each dataset after the first. It has no effect if GOMEMLIMIT
+// TabletMemoryLimitBytes in a catch-up or while collections are frequent, plus 3 MiB for each dataset after the first. It has no effect if GOMEMLIMIT
 // is set, and ends when debug.SetMemoryLimit sets another limit.
 func LimitTabletMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {

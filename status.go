@@ -57,7 +57,7 @@ func (n *Node) Status() Status {
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
 	status.AwaitedDevices, status.UnrecoveredBlocks = append([]string{}, sync.AwaitedDevices...), sync.BlocksBelowMark
 	status.Revoked = n.isRevoked(n.credentials.Name)
-	status.SyncMode, status.PacketsPerMinute = n.GetSyncMode(), n.overlay.CountRecentPackets()
+	status.SyncMode, status.PacketsPerMinute = n.getDatasetSyncMode(), n.overlay.CountRecentPackets()
 	if mesh := n.mesh.Load(); mesh != nil {
 		status.Counters.BytesReceived, status.Counters.BytesSent = mesh.ByteCounts()
 	}
@@ -158,7 +158,7 @@ func describePeer(session syncer.PeerStatus, link *overlay.Link) PeerStatus {
 		RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
 		LagBlocks:             session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
 	}
-	peer.CongestionControl = link.CongestionControl()
+	peer.CongestionControl, peer.ReadOnly = link.CongestionControl(), link.IsReadOnly()
 	peer.BytesReceived, peer.BytesSent = link.ByteCounts()
 	return peer
 }

@@ -1385,6 +1385,7 @@ components:
         connected: {type: boolean}
         relation: {type: string}
         round_trip_ms: {type: number}
+        read_only: {type: boolean, description: "The peer's grant lets it only read, so it never holds a copy for this node."}
         congestion_control: {type: string, description: "The TCP algorithm with which this node sends to the peer, such as bbr or cubic. Only on Linux and Android."}
         lag_blocks: {type: integer, description: An estimate of this node's blocks that the peer lacks. It keeps growing after a disconnect.}
         unreplicated_blocks: {type: integer}
@@ -1393,7 +1394,7 @@ components:
         last_contact: {type: string, format: date-time}
         disconnect_time: {type: string, format: date-time, description: When the last connection ended. Only for a disconnected peer.}
         last_error: {type: string}
-        refusal: {type: string, enum: [own_certificate, peer_certificate, protocol, dataset, not_dagkv, proxy], description: Why a retry alone cannot succeed.}
+        refusal: {type: string, enum: [own_certificate, peer_certificate, protocol, dataset, grant, not_dagkv, proxy], description: Why a retry alone cannot succeed.}
     MissingBlock:
       type: object
       required: [block, since, attempts, last_error, announced_by]

@@ -32,7 +32,7 @@ func newTestDevice(t *testing.T, isRelay bool, config Config) *testDevice {
 		return heads, max(d.answers[name], ProgressFetching)
 	}
 	config.RunID = 1
-	d.Machine = NewMachine(config, NewTable(Identity{"device", isRelay, func(name string) bool { return slices.Contains(d.revoked, name) }}, nil))
+	d.Machine = NewMachine(config, NewTable(Identity{Name: "device", IsRelay: isRelay, IsRevoked: func(name string) bool { return slices.Contains(d.revoked, name) }}, nil))
 	return d
 }
 
