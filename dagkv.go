@@ -21,11 +21,13 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/norvane/dagkv/internal/dataset"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/watermark"
 )
@@ -90,6 +92,9 @@ func Init(dataDirectory, credentialsFile string) error {
 	}
 	if err := checkNewDirectory(dataDirectory, credentialsFile); err != nil {
 		return err
+	}
+	if (dataset.Directory{Root: layout.Directory{FS: fileutil.Disk, Path: dataDirectory}}).HasFurtherDatasets() {
+		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
 	}
 	_, isNew, err := initStore(dataDirectory, credentials.Name)
 	if err == nil && !isNew {

@@ -430,6 +430,7 @@ func TestLeavingTheDefaultDatasetKeepsWhatAllShare(t *testing.T) {
 	}
 
 	requireNoError(t, tablet.Close())
+	requireErrorIs(t, dagkv.Init(directory, fleet.options["tablet"].CredentialsFile), dagkv.ErrDirectoryNotEmpty)
 	tablet = fleet.open("tablet", identity.RoleTablet, relay)
 	expected := []string{"FORMAT", "IDENTITY", "LOCK", "control", "datasets", "log.txt", "network"}
 	if names := listEntries(t, directory); !slices.Equal(names, expected) || len(tablet.ListRevocations()) != 1 {

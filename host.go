@@ -45,6 +45,8 @@ type host struct {
 	// rootLock replaces the lock of the default dataset's store while the device does not hold that.
 	rootLock  io.Closer
 	closeOnce func() error
+	// hasStarted is set as Open returns.
+	hasStarted atomic.Bool
 
 	// syncMode holds a SyncMode, which changes under nodeMutex.
 	syncMode  atomic.Value
@@ -142,6 +144,7 @@ func (h *host) start() (err error) {
 	if !h.statements.Set.GetRights(h.describeSelf(), DefaultDataset).MayConnect() {
 		h.overlay.StartAccepting()
 	}
+	defer h.hasStarted.Store(true)
 	defer h.overlay.StartAccepting()
 	return h.datasets.Start()
 }

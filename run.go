@@ -58,8 +58,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound:   options.ListenAddress != "" && (isRelay || !n.hasSeeds()),
-		// The operator has accepted the state at Open, not what a later rebuild leaves.
-		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
+		// The operator has accepted the state at Open, not what a later rebuild leaves or a later grant brings.
+		ForceReady: options.ForceReady && !n.hasStarted.Load() && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
 		RetentionAge:     max(0, options.RetentionAge),
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
 		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: options.getTombstoneRetention(isRelay),

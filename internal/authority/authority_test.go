@@ -95,6 +95,9 @@ func (f *testFleet) requireRights(name, dataset string, access statement.Access,
 func TestEveryLossOfWriteAccessPassesThroughLeaving(t *testing.T) {
 	f := newTestFleet(t)
 	f.requireNoError(errors.Join(f.describe("north", genesis, "relay", "host:1"), f.describe("south", genesis, "relay", "host:1")))
+	if f.requireNoError(f.grant("tablet", statement.AccessRead, "south")); f.set.IsExcluded("tablet", "north") {
+		t.Error("a grant that has never had the dataset excludes the device")
+	}
 	for range 2 { // The first departure does not cover the second removal.
 		f.requireNoError(errors.Join(f.grant("tablet", statement.AccessWrite, "north"), f.grant("tablet", statement.AccessRead, "north")))
 		f.requireRights("tablet", "north", statement.AccessRead, true)
@@ -103,7 +106,9 @@ func TestEveryLossOfWriteAccessPassesThroughLeaving(t *testing.T) {
 		f.depart("tablet", "north")
 		f.requireNoError(f.grant("tablet", statement.AccessRead))
 		f.requireRights("tablet", "north", statement.AccessNone, false)
-		f.requireRights("tablet", "south", statement.AccessNone, false)
+		if f.requireRights("tablet", "south", statement.AccessNone, false); !f.set.IsExcluded("tablet", "south") {
+			t.Error("a former reader is not excluded")
+		}
 	}
 
 	f.requireNoError(f.describe("north", genesis, "other", "host:2"))

@@ -19,8 +19,8 @@ type plan struct {
 	// genesis is zero without a descriptor.
 	genesis    block.ID
 	isUnlisted bool
-	// hasGrant and hasDeparted say that the device has a grant, and has reported a departure from the dataset at some time.
-	hasGrant, hasDeparted bool
+	// isExcluded is statement.Set.IsExcluded. hasDeparted says that the device has reported a departure from the dataset at some time.
+	isExcluded, hasDeparted bool
 	// departureSerial restarts the worker if a departure that this device has signed before a wipe supersedes its own.
 	departureSerial uint64
 	// awaitsSave delays a demotion, since a restart with the previous grant would accept writes that can never be uploaded.
@@ -29,7 +29,7 @@ type plan struct {
 
 func (m *Manager) makePlan(name string) plan {
 	set, self := m.config.Statements, m.config.Self
-	p := plan{rights: set.GetRights(self, name), hasGrant: set.Get(statement.GrantKey(self.Name)) != nil}
+	p := plan{rights: set.GetRights(self, name), isExcluded: set.IsExcluded(self.Name, name)}
 	if descriptor := set.GetDescriptor(name); descriptor != nil {
 		p.genesis, p.isUnlisted = descriptor.GetGenesisID(), self.IsRelay && !descriptor.HasRelay(self.Name)
 	}
@@ -206,7 +206,7 @@ func (w *worker) eraseIfUnneeded(ctx context.Context, p plan) (isErased bool, er
 	case p.rights.MayConnect() || content.HasUnsentWrites:
 		return false, nil
 	case content.BlockCount == 0:
-	case w.manager.config.Self.IsRelay || !isDescribed || !p.hasGrant || content.HasWritten && !p.hasDeparted:
+	case w.manager.config.Self.IsRelay || !p.isExcluded || content.HasWritten && !p.hasDeparted:
 		return false, nil
 	}
 	return true, w.erase()

@@ -82,7 +82,7 @@ func Parse(raw []byte) (*Statement, error) {
 		for range reader.Count(MaxRelays) {
 			d.Relays = append(d.Relays, Relay{string(reader.Bytes()), string(reader.Bytes())})
 		}
-		for range reader.Count(MaxLeaving) {
+		for range reader.Count(MaxFormer) {
 			d.FormerRelays = append(d.FormerRelays, FormerRelay{string(reader.Bytes()), reader.Uint()})
 		}
 		s.Descriptor = d

@@ -29,11 +29,11 @@ func (s *Set) MakeDescriptor(name, genesis string, relays []Relay, now time.Time
 		}
 	}
 	former = slices.DeleteFunc(append(former, previous.Descriptor.FormerRelays...), func(relay FormerRelay) bool { return next.Descriptor.HasRelay(relay.Name) })
-	next.Descriptor.FormerRelays = former[:min(len(former), MaxLeaving)]
+	next.Descriptor.FormerRelays = former[:min(len(former), MaxFormer)]
 	return next, nil
 }
 
-// MakeGrant returns the unsigned successor of the grant of device, with the datasets and access of entries.
+// MakeGrant returns the unsigned successor of the grant of device, with the datasets and access of entries, and then its former ones.
 // Unless isForced, the device is leaving each dataset that it could write and no longer can.
 func (s *Set) MakeGrant(device string, entries []Entry, isForced bool, now time.Time) Statement {
 	previous := s.Get(GrantKey(device))
@@ -41,19 +41,25 @@ func (s *Set) MakeGrant(device string, entries []Entry, isForced bool, now time.
 	for _, entry := range entries {
 		next.Entries = append(next.Entries, Entry{Dataset: entry.Dataset, Access: entry.Access})
 	}
-	if previous == nil || isForced {
+	if previous == nil {
 		return next
 	}
 	for _, entry := range previous.Entries {
+		_, isKept := next.GetEntry(entry.Dataset)
+		if !isKept {
+			next.Entries = append(next.Entries, Entry{Dataset: entry.Dataset})
+		}
 		// A relay that only reads all datasets may hold the only copy of a tablet's write too.
-		if _, isKept := next.GetEntry(entry.Dataset); entry.Access == AccessWrite || entry.Dataset == AllDatasets && entry.Access == AccessRead && !isKept {
+		if entry.Access == AccessWrite || entry.Dataset == AllDatasets && entry.Access == AccessRead && !isKept {
 			entry.LeavingSerial = next.Serial
 		}
-		next.markLeaving(entry.Dataset, entry.LeavingSerial)
+		if !isForced {
+			next.markLeaving(entry.Dataset, entry.LeavingSerial)
+		}
 	}
-	leaving := next.Entries[len(entries):]
-	slices.SortStableFunc(leaving, func(a, b Entry) int { return cmp.Compare(b.LeavingSerial, a.LeavingSerial) })
-	next.Entries = next.Entries[:len(entries)+min(len(leaving), MaxLeaving)]
+	former := next.Entries[len(entries):]
+	slices.SortStableFunc(former, func(a, b Entry) int { return cmp.Compare(b.LeavingSerial, a.LeavingSerial) })
+	next.Entries = next.Entries[:len(entries)+min(len(former), MaxFormer)]
 	return next
 }
 

@@ -58,7 +58,8 @@ func (s *Set) getRights(device Device, dataset string) (rights Rights) {
 	return rights
 }
 
-// IsExcluded reports whether s proves that the device name has no rights in dataset. A device that s does not mention may have some.
+// IsExcluded reports whether s records that the rights of the device name in dataset have ended.
+// A grant that does not mention the dataset proves nothing, since a later one may.
 func (s *Set) IsExcluded(name, dataset string) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -66,8 +67,10 @@ func (s *Set) IsExcluded(name, dataset string) bool {
 	if descriptor == nil {
 		return false
 	}
-	isKnown := s.get(GrantKey(name)) != nil || descriptor.HasFormerRelay(name)
-	return isKnown && !s.getRights(Device{name, true}, dataset).MayConnect()
+	_, isNamed := s.get(GrantKey(name)).GetEntry(dataset)
+	_, hasAll := s.get(GrantKey(name)).GetEntry(AllDatasets)
+	_, hasDeparted := s.get(DepartureKey(name)).GetEntry(dataset)
+	return (isNamed || hasAll || hasDeparted) && !s.getRights(Device{name, true}, dataset).MayConnect()
 }
 
 // ListDatasets returns the datasets to which device may connect, in priority order: that of its grant, then the default one, then by name.
@@ -95,7 +98,7 @@ func (s *Set) ListRelevantKeys(name string) []Key {
 	keys, datasets := []Key{GrantKey(name), DepartureKey(name)}, []string{DefaultDataset}
 	if grant := s.Get(GrantKey(name)); grant != nil {
 		for _, entry := range grant.Entries {
-			if entry.Dataset != DefaultDataset {
+			if entry.Dataset != DefaultDataset && (entry.Access != AccessNone || entry.LeavingSerial != 0) {
 				datasets = append(datasets, entry.Dataset)
 			}
 		}

@@ -28,8 +28,8 @@ const (
 	MaxGrantedDatasets = 8
 	// MaxRelays limits the relays of a descriptor.
 	MaxRelays = 60
-	// MaxLeaving limits the datasets that a grant, and the relays that a descriptor, lists only as leaving. The oldest are dropped.
-	MaxLeaving = 32
+	// MaxFormer limits the former datasets of a grant, and the former relays of a descriptor. The oldest are dropped.
+	MaxFormer = 32
 	// MaxBytes limits the binary form, so that it fits in a frame.
 	MaxBytes = 100 << 10
 )
@@ -100,7 +100,7 @@ type FormerRelay struct {
 	LeavingSerial uint64
 }
 
-// Entry is one dataset of a grant or a departure.
+// Entry is one dataset of a grant or a departure. With AccessNone it records that the device has had access.
 type Entry struct {
 	Dataset string
 	Access  Access
