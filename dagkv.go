@@ -163,9 +163,8 @@ func (n *Node) openReplica() error {
 		return err
 	}
 	storeOptions := store.Options{Directory: n.options.DataDirectory, Author: n.credentials.Name, Logger: n.logger, LimitDivisor: n.getLimitDivisor()}
-	if n.isRelay() {
+	if storeOptions.IsRelay = n.isRelay(); n.isRelay() && !n.isUnlistedRelay(n.credentials.Name) {
 		storeOptions.CacheBytes, storeOptions.LiveCacheBytes = relayCacheBytes, relayCacheBytes
-		storeOptions.IsRelay = true
 	}
 	replicaStore, err := store.Open(storeOptions)
 	if err != nil {

@@ -20,8 +20,11 @@ func (n *Node) isRevoked(name string) bool {
 
 // isUnlistedRelay does not hold in the default dataset, in which any relay may have had tablets before the descriptor.
 func (n *Node) isUnlistedRelay(name string) bool {
+	if n.name == DefaultDataset {
+		return false
+	}
 	descriptor := n.statements.Set.GetDescriptor(n.name)
-	return descriptor != nil && n.name != DefaultDataset && !descriptor.HasRelay(name) && !descriptor.HasFormerRelay(name)
+	return descriptor != nil && !descriptor.HasRelay(name) && !descriptor.HasFormerRelay(name)
 }
 
 func (n *Node) hasSeeds() bool { return len(n.options.Peers) > 0 || n.name != DefaultDataset }

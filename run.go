@@ -57,7 +57,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
-		ExpectsInbound:   options.ListenAddress != "" && (isRelay || !n.hasSeeds()),
+		ExpectsInbound:   options.ListenAddress != "" && (isRelay && !n.isUnlistedRelay(n.credentials.Name) || !n.hasSeeds()),
 		// The operator has accepted the state at Open, not what a later rebuild leaves or a later grant brings.
 		ForceReady: options.ForceReady && !n.hasStarted.Load() && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
 		RetentionAge:     max(0, options.RetentionAge),

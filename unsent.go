@@ -32,8 +32,13 @@ func (n *Node) trackRelayCopies(run *replicaRun) {
 		case <-run.running.Done():
 			return
 		}
-		replication := &run.store.View().Replication
-		if run.countUnconfirmedBlocks(replication) == 0 || !run.replica.HasIndirectRelayRoute() {
+		view := run.store.View()
+		replication := &view.Replication
+		if run.countUnconfirmedBlocks(replication) == 0 {
+			_ = run.waitFor(run.running, view.Superseded()) // The next round ends with the run.
+			continue
+		}
+		if !run.replica.HasIndirectRelayRoute() {
 			continue
 		}
 		last := replication.Last

@@ -18,7 +18,7 @@ import (
 const (
 	// DefaultDataset needs no grant until it has a descriptor.
 	DefaultDataset = "default"
-	// AllDatasets, in the grant of a relay, stands for every dataset that has a descriptor.
+	// AllDatasets stands for every dataset that has a descriptor, in the grant of a relay.
 	AllDatasets = "*"
 )
 

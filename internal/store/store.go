@@ -103,6 +103,9 @@ func (o *Options) applyDefaults() {
 	}
 }
 
+// GetLimitDivisor returns Options.LimitDivisor, which is at least 1.
+func (s *Store) GetLimitDivisor() int { return s.options.LimitDivisor }
+
 // drawRandom asks the kernel, which reseeds in a cloned virtual machine. A generator in the process would repeat itself there.
 func drawRandom() uint64 {
 	var random [8]byte

@@ -151,16 +151,24 @@ func (r *Replica) SuspendMaintenance() (resume func()) {
 }
 
 func (r *Replica) runMaintenance(ctx context.Context) {
-	for ctx.Err() == nil {
+	for previous := r.store.View(); ctx.Err() == nil; {
 		r.maintenanceMutex.Lock()
 		more := r.Maintain(ctx, time.Now())
 		r.maintenanceMutex.Unlock()
-		if !more {
-			select {
-			case <-ctx.Done():
-			case <-r.maintenanceRequests:
-			case <-time.After(time.Second):
-			}
+		if more {
+			continue
+		}
+		// A store that has a share of the limits also has a share of the wake-ups and of the scrub's rate, while it does not change.
+		view, delay, changed := r.store.View(), time.Second, (<-chan struct{})(nil)
+		if divisor := r.store.GetLimitDivisor(); divisor > 1 && view == previous && r.State() == StateReady {
+			delay, changed = time.Duration(divisor)*time.Second, view.Superseded()
+		}
+		previous = view
+		select {
+		case <-ctx.Done():
+		case <-r.maintenanceRequests:
+		case <-changed:
+		case <-time.After(delay):
 		}
 	}
 }
