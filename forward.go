@@ -157,8 +157,10 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 	var copies []*block.Block
 	err := f.source.useVersions(ctx, key, func(live []store.Entry) error {
 		stale, err := f.listSuperseded([]byte(key), live, present)
-		for copies = nil; len(live) > 0 && err == nil; live, stale = live[1:], nil {
+		for copies = nil; len(live) > 0 && err == nil; live = live[1:] {
 			entry := live[0]
+			// Which version has superseded which is unknown, so each names all that are older.
+			stale = slices.DeleteFunc(slices.Clone(stale), func(version block.Version) bool { return version.Time >= entry.Version.Time })
 			if len(stale) == 0 && containsVersion(present, entry.Version) {
 				continue
 			}
@@ -252,6 +254,10 @@ func (f *forwarder) commit(ctx context.Context) error {
 	clear(f.carriers)
 	f.carrierBytes = 0
 	return f.destination.useData(ctx, func() error {
+		// Only its history tells a version that was forwarded and overwritten long ago from a late edit.
+		if f.destination.store.View().CountUnstored() > 0 && f.destination.replica.IsFillingHoles() {
+			return fmt.Errorf("%w: it is still fetching the history of dataset %q", ErrNotReady, f.options.To)
+		}
 		return f.destination.useWriteAccess(func() error {
 			addedCount, err := f.destination.store.CarryForeign(carriers)
 			f.progress.VersionCount += addedCount

@@ -1,8 +1,10 @@
 package dagkv_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"reflect"
 	"testing"
 
@@ -112,6 +114,42 @@ func TestForwardedVersionsCrossASnapshot(t *testing.T) {
 	if expected := scanAll(t, north, dagkv.ScanOptions{}); !reflect.DeepEqual(records, expected) || len(records) != 200 || records[7].ConflictCount != 1 || records[8].ConflictCount != 0 {
 		t.Errorf("the tablet has %.300v, expected %.300v with one conflict", records, expected)
 	}
+}
+
+func TestForwardOnARelayThatTookASnapshotRevivesNoValue(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 1 }
+	relay := fleet.open("relay", identity.RoleRelay)
+	north, second := fleet.createDataset("north", relay), fleet.openReady("second", identity.RoleRelay, relay)
+	putValue(t, relay, "north/hot", "forwarded")
+	forwardOnce(t, relay)
+	for i := range 40 {
+		putValue(t, north, "north/hot", fmt.Sprint(i))
+	}
+	// The second relay starts from the pruned backup of a tablet.
+	for range 20 {
+		importChain(t, north, "north/other", 200)
+	}
+	waitForConvergence(t, relay, second)
+	_, pruned := fleet.openGranted("tablet", "north", relay)
+	waitForConvergence(t, north, pruned)
+	var archive bytes.Buffer
+	requireNoError(t, errors.Join(pruned.Backup(t.Context(), &archive), second.Close()))
+	if pruned.Status().PrunedBlocks == 0 {
+		t.Fatal("the tablet has taken no snapshot")
+	}
+	requireNoError(t, dagkv.Restore(filepath.Join(fleet.options["second"].DataDirectory, "datasets", "north"), &archive))
+	second = fleet.openReady("second", identity.RoleRelay, relay)
+	descriptor := fleet.signDescriptor("north", relay, second)
+	requireNoError(t, errors.Join(relay.AddStatement(descriptor), second.AddStatement(descriptor)))
+	restored := waitForDataset(t, second, "north")
+	waitUntil(t, "the forwarder has the history", func() (isCopied bool) {
+		for progress, err := range second.Forward(t.Context(), dagkv.ForwardOptions{Prefix: "north/", To: "north"}) {
+			isCopied = err == nil && progress.IsCopied
+		}
+		return isCopied
+	})
+	expectLiveValues(t, restored, "north/hot", "[relay:39]")
 }
 
 func TestForwardRefusesAnUnsuitableDestination(t *testing.T) {

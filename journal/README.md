@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Running the regression tests in CI, in less time](ci-time.md)
 - [Checking the promises from outside](checker.md)
 - [API tokens, and the lookup of a record](tokens-and-lookup.md)
+- [Forwarding between datasets, and the feed of all datasets](forward-and-feed.md)
 - [Auditing the promises](audit.md)
 - [Faults found by use and by reading](review.md)
 - [Changes to checkers and fault tests](test-changes.md)

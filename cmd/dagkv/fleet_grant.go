@@ -11,9 +11,11 @@ import (
 	"unicode"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/authority"
+	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/importfile"
 	"github.com/norvane/dagkv/internal/statement"
 )
@@ -63,7 +65,15 @@ device, dataset and access, and a row for each dataset. It grants nothing if it 
 		for _, device := range *devices {
 			requests = append(requests, authority.GrantRequest{Device: device, Entries: entries})
 		}
+		fleet, err := identity.OpenFleet(session.arguments[0])
+		if err != nil {
+			return err
+		}
 		for i := range requests {
+			// Some programs save an accent as a character of its own.
+			if device := requests[i].Device; !norm.NFC.IsNormalString(device) && fleet.CheckEnrolled(device) != nil {
+				requests[i].Device = norm.NFC.String(device)
+			}
 			requests[i].Force = *isForced
 		}
 		if err := signAndDeliver(ctx, session, func(signer *authority.Authority, _ client.NodeDatasets) ([]byte, error) {
@@ -143,7 +153,7 @@ func parseGrantRow(cells map[string]string) (entries []statement.Entry, err erro
 		return nil, errors.New("the header must have the columns device, write and read, or else device, dataset and access")
 	}
 	for _, access := range []statement.Access{statement.AccessWrite, statement.AccessRead} {
-		for dataset := range strings.FieldsFuncSeq(lists[access], func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(",;|", character) }) {
+		for dataset := range strings.FieldsFuncSeq(strings.ToLower(lists[access]), func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(",;|", character) }) {
 			if err := validateDatasetSelection(dataset); err != nil {
 				return nil, err
 			}

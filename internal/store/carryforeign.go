@@ -1,14 +1,14 @@
 package store
 
 import (
-	"slices"
+	"errors"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // CarryForeign durably commits the operations of carriers that change the state, and returns how many add a version. The carriers
-// have versions of another dataset, and therefore no origin dot. None supersedes a version that another adds. It modifies them.
+// have versions of another dataset, and therefore no origin dot. They supersede only versions that were live a moment ago. It modifies them.
 func (s *Store) CarryForeign(carriers []*block.Block) (addedCount uint64, err error) {
 	if len(carriers) == 0 {
 		return 0, nil
@@ -16,27 +16,13 @@ func (s *Store) CarryForeign(carriers []*block.Block) (addedCount uint64, err er
 	var generation uint64
 	err = s.withCommitLock(func() error {
 		var selected []*block.Block
-		var sizeBytes int64
-		for _, carrier := range carriers {
-			var needed []block.Operation
-			for i, operation := range carrier.Operations {
-				outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil)
-				if err != nil {
-					return err
-				}
-				if outcome == state.OutcomeAdded {
-					addedCount++
-				} else if !slices.ContainsFunc(live, func(entry Entry) bool { return slices.Contains(operation.Supersedes, entry.Version) }) {
-					continue
-				}
-				needed = append(needed, operation)
-			}
-			if carrier.Operations = needed; len(needed) > 0 {
-				selected, sizeBytes = append(selected, carrier), sizeBytes+int64(carrier.Size())
-			}
+		selected, addedCount, err = s.selectForeignOperations(carriers)
+		if generation = s.latest.Generation; len(selected) == 0 || err != nil {
+			return err
 		}
-		if generation = s.latest.Generation; len(selected) == 0 {
-			return nil
+		var sizeBytes int64
+		for _, carrier := range selected {
+			sizeBytes += int64(carrier.Size())
 		}
 		if err := s.requireSpace(localCopyCount*sizeBytes, SpaceFull); err != nil {
 			return err
@@ -50,4 +36,44 @@ func (s *Store) CarryForeign(carriers []*block.Block) (addedCount uint64, err er
 		return 0, err
 	}
 	return addedCount, nil
+}
+
+// selectForeignOperations repeats a known version only to remove one that no new version supersedes, since a
+// replica that has forgotten its name would add it again. The caller holds commitMutex.
+func (s *Store) selectForeignOperations(carriers []*block.Block) (selected []*block.Block, addedCount uint64, err error) {
+	isAdded, isRemoved := map[carriedVersion]bool{}, map[carriedVersion]bool{}
+	for _, carrier := range carriers {
+		for i, operation := range carrier.Operations {
+			version := carrier.GetVersion(i, nil)
+			outcome, _, err := s.findCarryOutcome(carrier, nil, i, nil)
+			// A carrier in a filled hole has had its effect through the snapshot.
+			_, isCarried, positionError := s.state.FindCarrierPosition(operation.Key, version)
+			if err = errors.Join(err, positionError); err != nil {
+				return nil, 0, err
+			}
+			if outcome == state.OutcomeAdded && !isCarried {
+				isAdded[carriedVersion{string(operation.Key), version}] = true
+				for _, superseded := range operation.Supersedes {
+					isRemoved[carriedVersion{string(operation.Key), superseded}] = true
+				}
+			}
+		}
+	}
+	for _, carrier := range carriers {
+		var needed []block.Operation
+		for i, operation := range carrier.Operations {
+			isNeeded := isAdded[carriedVersion{string(operation.Key), carrier.GetVersion(i, nil)}]
+			for _, superseded := range operation.Supersedes {
+				isNeeded = isNeeded || !isRemoved[carriedVersion{string(operation.Key), superseded}]
+				isRemoved[carriedVersion{string(operation.Key), superseded}] = true
+			}
+			if isNeeded {
+				needed = append(needed, operation)
+			}
+		}
+		if carrier.Operations = needed; len(needed) > 0 {
+			selected = append(selected, carrier)
+		}
+	}
+	return selected, uint64(len(isAdded)), nil
 }

@@ -25,7 +25,7 @@ const (
 	ConflictsHeader = "Dagkv-Conflicts"
 	// CursorHeader is the cursor of the start of a watch.
 	CursorHeader = "Dagkv-Cursor"
-	// DatasetsPath, a slash and a name take the place of /v1 for that dataset.
+	// DatasetsPath with a slash and a name takes the place of /v1 for that dataset.
 	DatasetsPath = "/v1/datasets"
 	// DatasetParameter selects a dataset too.
 	DatasetParameter = "dataset"

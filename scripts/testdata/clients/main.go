@@ -49,5 +49,5 @@ func main() {
 	absent, err := client.GetValueWithResponse(ctx, "absent", nil)
 	requireEqual(err, nil)
 	requireEqual(string(absent.JSON404.Error.Code), "not_found")
-	requireEqual(requireSuccess(client.GetStatusWithResponse(ctx)).JSON200.Name, "depot")
+	requireEqual(requireSuccess(client.GetStatusWithResponse(ctx, nil)).JSON200.Name, "depot")
 }
