@@ -74,7 +74,8 @@ func TestChangeFeedMovesBetweenReplicas(t *testing.T) {
 				t.Fatalf("%+v is repeated, or precedes a version that it supersedes", change)
 			}
 			isSeen[o.Version] = true
-			versions[o.Key] = append(versions[o.Key], dagkv.KeyVersion{Version: o.Version, Value: o.Value, Deleted: o.Deleted, Author: change.Author, Time: change.Time})
+			versions[o.Key] = append(versions[o.Key], dagkv.KeyVersion{Version: o.Version, Value: o.Value, Deleted: o.Deleted, Author: change.Author, Time: change.Time,
+				Supersedes: dagkv.JoinVersions(o.Supersedes)})
 		}
 	}
 	for round := range 60 {
