@@ -15,7 +15,7 @@ import (
 	"github.com/norvane/dagkv/internal/watermark"
 )
 
-// A crash within watermarkInterval of a write leaves the earlier watermark. The test moves that aside during the write instead.
+// A kill within watermarkInterval of a write leaves the earlier watermark. The test moves that aside during the write instead.
 func TestKnownFaultCopyAfterTheLastWatermarkIsNotDetected(t *testing.T) {
 	fleet, _, directory := newOfflineTablet(t)
 	image, watermarkPath, keptPath := t.TempDir(), filepath.Join(directory, watermark.DirectoryName), directory+"-watermark"

@@ -1046,7 +1046,7 @@ components:
       type: object
       required: [mode]
       properties:
-        mode: {type: string, enum: [full, upload_only, "off"]}
+        mode: {type: string, enum: [full, metered, upload_only, "off"]}
     Error:
       type: object
       required: [error]
@@ -1332,6 +1332,7 @@ components:
         staged_blocks: {type: integer}
         missing_blocks: {type: integer}
         damaged_blocks: {type: integer}
+        format_1_blocks: {type: integer, description: "Merged blocks of the first release, which `merged_blocks` omits. Approximate after a snapshot, and absent if there are none."}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         history_incomplete: {type: boolean, description: There are such blocks. The state is complete nonetheless.}
         behind_horizon: {type: boolean, deprecated: true, description: Always false.}
@@ -1354,7 +1355,7 @@ components:
         progress: {type: number, description: "The part of the present catch-up that is done, from 0 to 1."}
         seconds_left: {type: number, description: "The estimated time until its download and upload have ended, or -1 if that is unknown."}
         lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}
-        sync_mode: {type: string, enum: [full, upload_only, "off"]}
+        sync_mode: {type: string, enum: [full, metered, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         abandoned_blocks: {type: integer}
         lost_blocks: {type: integer, description: A lower bound of the destroyed blocks that no peer in reach had.}

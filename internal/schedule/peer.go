@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/selection"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -58,6 +59,8 @@ type Offer struct {
 	FillsGap bool
 	// IsFarAhead says that the new blocks are too many for a shared fetch.
 	IsFarAhead bool
+	// LeadBlocks is how many blocks more than this node the peer has merged.
+	LeadBlocks uint64
 }
 
 // Peer is the scheduler's record of one connection. The caller keeps its exported fields up to date.
@@ -67,6 +70,8 @@ type Peer struct {
 	// QueuedFragmentCount counts the fragments that have arrived and are not yet stored. It needs no lock.
 	QueuedFragmentCount atomic.Int32
 
+	// name differs among the open connections.
+	name string
 	// isUpload says that the peer is a tablet and this node a relay.
 	isRelay, isUpload, isBetweenRelays bool
 
@@ -84,10 +89,10 @@ type Peer struct {
 	retryDelay time.Duration
 	// extendedSlice grows while the time slices end before the first block, so that a slow discovery can finish.
 	extendedSlice time.Duration
-	// rate is the bytes per second of the last full time slice, or 0.
-	rate float64
 
-	hasClaims bool
+	claimCount int
+	// claimOwnerName has the claims for which this peer's last one was refused, or is empty.
+	claimOwnerName string
 	// comparisonSubject is the peer whose offer this one is being asked about, or nil.
 	comparisonSubject *Peer
 }
@@ -105,21 +110,25 @@ type fetch struct {
 	drainDeadline              time.Time
 	byteCount                  uint64
 	blockCount, duplicateCount int
+	// sender is measured while the fetch reserves blocks.
+	sender selection.Sender
 	// resumableBytes is the rest of the large block that is arriving, and resumableDigest names its payload.
 	resumableBytes  int
 	resumableDigest block.ID
 	// isReplaced says that the fetch was stopped for a peer that probably has the same blocks.
 	isReplaced bool
+	// hasYielded says that the fetch was stopped so that another peer can claim its blocks.
+	// isSuperseded says that a relay has taken them before it had drained.
+	hasYielded, isSuperseded bool
 	// isOutdated says that the request no longer describes what this node has.
 	isOutdated, isRestartRequested bool
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
 	// isPreempting marks that other fetch, if this one was a catch-up.
 	isPreempted, isPreempting bool
-	// finalBlocks end a large upload, and have not been delivered yet. isSuperseded says that another relay has delivered the last of them.
-	finalBlocks  []block.Ref
-	isSuperseded bool
-	// reservedAt is the time of the oldest claim that the fetch holds, or of its lease.
-	reservedAt time.Time
+	// heads are those of RecordHeads.
+	heads []block.Ref
+	// yieldRequestedAt is when a relay first had to wait for the blocks that this upload has reserved, or zero.
+	yieldRequestedAt time.Time
 	// hasClaimConflict says that another fetch had claimed one of its blocks, and
 	// hasLeaseConflict that it claimed while another fetch owned the lease or waited for it.
 	hasClaimConflict, hasLeaseConflict bool
@@ -146,7 +155,7 @@ func (p *Peer) IsExclusive() bool { return p.fetch.isExclusive }
 func (p *Peer) IsDeliveringBacklog() bool { return p.fetch.isExclusive && p.fetch.isBacklog }
 
 // HasClaims reports whether blocks are reserved for the peer.
-func (p *Peer) HasClaims() bool { return p.hasClaims }
+func (p *Peer) HasClaims() bool { return p.claimCount > 0 }
 
 // NeedsPing reports whether a fetch waits for further bytes from the peer, which may have nothing to send by itself.
 func (p *Peer) NeedsPing() bool { return p.needsPing }
@@ -250,10 +259,6 @@ func (p *Peer) isBridgedRelay() bool {
 
 func (p *Peer) canStart(now time.Time) bool {
 	return p.phase == PhaseIdle && p.IsEligible && !now.Before(p.notBefore)
-}
-
-func (p *Peer) computeRate(now time.Time) float64 {
-	return float64(p.fetch.byteCount+1) / max(now.Sub(p.fetch.startedAt), time.Millisecond).Seconds()
 }
 
 // getPriority is lowest for the peer whose stream carries the most. While a tree edge waits for

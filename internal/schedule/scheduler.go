@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/selection"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -30,12 +31,12 @@ const (
 	ActionCompareOffer
 	// ActionAbort closes the connection of a peer that has not ended its fetch.
 	ActionAbort
-	// ActionCutBlock closes the connection of a peer whose large block another peer resumes. A Stop takes effect only after that block.
-	ActionCutBlock
+	// ActionCut closes the connection of a peer whose bytes in flight another peer delivers. A Stop recalls none of them, and takes effect only after a large block.
+	ActionCut
 )
 
 func (k ActionKind) String() string {
-	return [...]string{"start exclusive", "start shared", "stop", "compare offer", "abort", "cut block"}[k]
+	return [...]string{"start exclusive", "start shared", "stop", "compare offer", "abort", "cut"}[k]
 }
 
 // Action is an output of Decide.
@@ -53,6 +54,7 @@ type Scheduler struct {
 	peers       []*Peer
 	lease       lease
 	claims      map[block.ID]*Peer
+	selector    selection.Selector
 	pausedUntil time.Time
 	// nextAntiEntropy lets the tree run between two fetches from standbys, each of which interrupts the upstream.
 	nextAntiEntropy time.Time
@@ -71,8 +73,11 @@ func New(isRelay bool) *Scheduler {
 }
 
 // AddPeer returns the record of a new connection to a relay or a tablet.
-func (s *Scheduler) AddPeer(isRelay bool) *Peer {
-	peer := &Peer{isRelay: isRelay, isUpload: s.isRelay && !isRelay, isBetweenRelays: s.isRelay && isRelay}
+func (s *Scheduler) AddPeer(name string, isRelay bool) *Peer {
+	for s.findPeer(name) != nil {
+		name += "+" // A second connection may have another route, and so another rate.
+	}
+	peer := &Peer{name: name, isRelay: isRelay, isUpload: s.isRelay && !isRelay, isBetweenRelays: s.isRelay && isRelay}
 	s.peers = append(s.peers, peer)
 	return peer
 }
@@ -114,6 +119,7 @@ func (s *Scheduler) RecordCaughtUp(now time.Time, peer *Peer) {
 	if peer.phase == PhaseCatchingUp {
 		peer.phase = PhaseFollowing
 	}
+	peer.claimOwnerName = ""
 	s.finishCatchUp(now, peer, true)
 }
 
@@ -128,7 +134,7 @@ func (s *Scheduler) RecordEnd(now time.Time, peer *Peer, reason wire.EndReason) 
 		f.needsLease = true
 	case reason == wire.EndSnapshot:
 		peer.DelayUntil(now.Add(claimRetryDelay))
-	case reason != wire.EndDone:
+	case reason != wire.EndDone || f.hasYielded:
 		peer.retryDelay = min(max(2*peer.retryDelay, failureDelay), maxAntiEntropyDelay)
 		peer.DelayUntil(now.Add(peer.retryDelay))
 	case f.blockCount == 0 && f.duplicateCount > 0:
@@ -144,9 +150,6 @@ func (s *Scheduler) RecordEnd(now time.Time, peer *Peer, reason wire.EndReason) 
 
 func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 	f := &peer.fetch
-	if f.isExclusive && now.Sub(f.startedAt) >= timeSlice {
-		peer.rate = peer.computeRate(now)
-	}
 	if f.isExclusive && peer.Relation == tree.RelationStandby {
 		s.nextAntiEntropy = now.Add(AntiEntropyDelay)
 	}
@@ -155,10 +158,9 @@ func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 		for _, other := range s.peers {
 			other.fetch.needsLease = false
 		}
-		s.lease.trialDelay = 0
 	}
 	f.isExclusive, f.isPreempting, f.lastProgress = false, false, now
-	f.finalBlocks, f.isSuperseded = nil, false
+	f.heads, f.yieldRequestedAt, f.isSuperseded = nil, time.Time{}, false
 	s.lease.release(peer)
 	s.releaseClaims(peer)
 }
@@ -177,7 +179,9 @@ func (s *Scheduler) Decide(now time.Time) []Action {
 		}
 		peer.needsPing = false
 		s.measureTreeProgress(now, peer)
+		s.measureSender(now, peer)
 		s.checkFetch(now, peer)
+		s.reviewClaims(now, peer)
 	}
 	if s.IsSuspended || now.Before(s.pausedUntil) {
 		return s.actions
@@ -212,7 +216,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 	// A tree edge between relays carries the writes of the whole fleet, so it is not closed for a slower sender's lead.
 	isRelayEdge := peer.isBetweenRelays && peer.Relation != tree.RelationStandby && !peer.fetch.isPreempted
 	if !isRelayEdge && s.isRepeatingBlock(now, peer) {
-		s.actions = append(s.actions, Action{Kind: ActionCutBlock, Peer: peer})
+		s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
 	}
 	silence := now.Sub(peer.fetch.lastProgress)
 	switch peer.phase {
@@ -234,6 +238,10 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 		if silence > StopTimeout+peer.ReplyDelay {
 			s.actions = append(s.actions, Action{Kind: ActionAbort, Peer: peer})
 		}
+		// Other peers have delivered all that it has announced, so the packs that it still has in flight are duplicates.
+		if peer.phase == PhaseStoppingCatchUp && peer.fetch.isPreempted && peer.isStalled(now) && peer.fetch.byteCount > 0 && !peer.Offer.HasNewBlocks {
+			s.actions = append(s.actions, Action{Kind: ActionCut, Peer: peer})
+		}
 	case PhaseIdle:
 	}
 }
@@ -242,9 +250,6 @@ func (s *Scheduler) startFetch(now time.Time, peer *Peer, kind ActionKind) {
 	isBacklog := peer.Offer.IsFarAhead || peer.fetch.needsLease && !peer.fetch.hasLeaseConflict
 	peer.phase, peer.fetch = PhaseCatchingUp, fetch{isExclusive: kind == ActionStartExclusive, isBacklog: isBacklog, startedAt: now, lastProgress: now}
 	peer.fetch.interruptsUpstream = peer.interruptsUpstream()
-	if peer.fetch.isExclusive {
-		peer.fetch.reservedAt = now
-	}
 	peer.Offer.HasNewBlocks, peer.Offer.FillsGap = false, false
 	s.actions = append(s.actions, Action{Kind: kind, Peer: peer})
 }

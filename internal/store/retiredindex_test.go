@@ -9,11 +9,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 const retainedIndexPath = "/data/index"
@@ -301,21 +303,29 @@ func TestIntactValuesOfARetainedIndexAreCarried(t *testing.T) {
 	f.store.open()
 	f.store.deliver(f.history.blocks[:2], 1)
 	requireNoError(t, f.store.Sync())
-	requireNoError(t, f.store.Write(makePut("key2", "newer")))
+	newer := makePut("key2", "newer")
+	requireNoError(t, f.store.Write(newer))
+	f.requireRetainedIndex(true)
 	f.store.carry()
+	// Neither the merged value nor the damaged one gets a carrier.
+	if carriedCount := f.store.View().End - newer.Position - 1; carriedCount != keyCount-2 {
+		t.Errorf("%d blocks are carried, expected %d", carriedCount, keyCount-2)
+	}
+	f.store.requireVersionCount(fmt.Sprint("key", damagedNumber), 0)
+	// The carried values must survive a power loss, since the retired index is gone.
+	f.requireRetainedIndex(false)
+	f.disk = cloneDurably(t, f.disk)
+	f.store = openTestStore(t, makeTestOptions(f.disk, 1000))
 	for key, value := range expected {
 		live, err := f.store.FindVersions([]byte(key))
-		if requireNoError(t, err); len(live) == 0 {
-			t.Fatalf("key %q has no version", key)
+		if requireNoError(t, err); len(live) != 1 && key != "key2" || key == "key2" && (len(live) != 2 || live[0].Version != newer.Version) {
+			t.Fatalf("key %q has the versions %v, expected the retained one, and for key2 the later write as the winner", key, live)
 		}
 		if content, err := f.store.ReadContent([]byte(key), live[len(live)-1]); !bytes.Equal(content.Value, value) || err != nil {
 			t.Errorf("the oldest version of key %q has %d bytes and the error %v, expected the retained value", key, len(content.Value), err)
 		}
 	}
-	f.store.requireVersionCount("key1", 1)
-	f.store.requireVersionCount("key2", 2)
 	end := f.store.View().End
-	f.store.reopen()
 	if f.store.carry(); f.store.View().End != end {
 		t.Errorf("the log ends at %d after a second call, expected %d", f.store.View().End, end)
 	}
@@ -337,4 +347,37 @@ func TestRemoteBlocksAboveARetainedIndexAreCarried(t *testing.T) {
 	requireNoError(t, errors.Join(f.store.Sync(), f.store.tryCarry()))
 	f.store.reopen()
 	f.store.requireCarried(f.history, blockSet{remote.hash: true, own.hash: true})
+}
+
+func TestAuthorOfACarriedDeleteReturnsWithTheReadsOfItsTable(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s, author := f.store, fmt.Sprintf("%x", f.drawValue(12))
+	requireNoError(t, s.Write(&Write{Author: author, Now: testTime, Operations: []Operation{{Key: []byte("deleted"), Deleted: true}}}))
+	s.confirmBelow(s.View().End, true)
+	requireNoError(t, errors.Join(s.journal.Erase(s.journal.GetProgress().RelayNumber), s.flushToIndex()))
+	s.pruneAll()
+	requireNoError(t, s.Checkpoint())
+	tables := f.listFilesWith([]byte(author), "/data/index")
+	disk.injectReadErrors(func(path string, _ int64) bool { return slices.Contains(tables, path) })
+	requireNoError(t, s.rebuildIndex())
+	s.deliver(f.history.blocks[:1], 1)
+	peer := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	for _, expected := range []string{"", author} {
+		s.carry()
+		for position := peer.View().End; position < s.View().End; position = peer.View().End {
+			source, err := s.ReadPack(position, mergelog.DecodeValues)
+			requireNoError(t, err)
+			_, err = peer.Ingest(source.Pack, nil, testTime)
+			requireNoError(t, errors.Join(err, peer.Sync()))
+		}
+		for _, replica := range []*testStore{s, peer} {
+			replica.requireVersionCount("deleted", 1)
+			live, _ := replica.FindVersions([]byte("deleted"))
+			if content, err := replica.ReadContent([]byte("deleted"), live[0]); string(content.Author) != expected || err != nil {
+				t.Fatalf("the delete has the author %q and the error %v, expected %q", content.Author, err, expected)
+			}
+		}
+		disk.intercept.Store(nil)
+	}
+	s.requireRetiredFiles(false)
 }

@@ -28,7 +28,7 @@ func TestWaitsFitTheConvergenceTime(t *testing.T) {
 		// The sender's repair runs beside the receiver's waits, unless it cannot name the block or serve its state meanwhile.
 		"a repair ends in a hole": refusalGracePeriod + firstFetch + blockGracePeriod + deliveryTimeout + download.SenderReturnTimeout,
 		"a repair ends a refusal": refusalGracePeriod + deliveryTimeout + retry,
-		"a fast sender appears":   announceInterval + 3*download.SenderSlice + download.SenderReturnTimeout,
+		"a fast sender appears":   announceInterval + 3*download.MeasurementPeriod + download.SenderReturnTimeout,
 	} {
 		if limit := backoff.ConvergenceTime - minTransferTime; sum > limit {
 			t.Errorf("%s: the waits add up to %v, limit %v", path, sum, limit)
@@ -195,9 +195,7 @@ func TestUnreadableFormat1BlockIsCrossedOnce(t *testing.T) {
 	end := network.connect(tablet, reporter).peer
 	network.maintainFor(2 * time.Second)
 	link := network.connect(tablet, pruned)
-	network.maintainUntil(time.Minute, "the tablet has the state", func() bool {
-		return tablet.hasKey("later/1") && !tablet.store.View().MayLackDotlessVersions()
-	})
+	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("later/1") })
 	link.close(nil) // That peer would identify the block.
 	// The tablet may have asked either relay for its first verification.
 	openCount := end.countSent(&wire.SnapshotOpen{})
@@ -289,4 +287,27 @@ func TestGapsBeyondTheListOfOneRequestAreFetched(t *testing.T) {
 	}
 	relay.SetFaults(unreadable, false)
 	network.runUntil(20*time.Second, "only the unreadable blocks are missing", func() bool { return len(tablet.store.Tips().Missing) == len(unreadable) })
+}
+
+func TestUnreachableBlockCostsNoTraffic(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("key", 10)
+	requireNoError(t, relay.store.Sync())
+	relay.withholdFrom(1)
+	link := network.connect(tablet, relay)
+	// The measurement starts after the grace period and the first idle pings, and spans a whole number of the later ones.
+	measureBytes := func() int {
+		network.maintainFor(2 * time.Minute)
+		link.sentBytes, link.peer.sentBytes = 0, 0
+		network.maintainFor(2 * time.Minute)
+		return link.sentBytes + link.peer.sentBytes
+	}
+	waitingBytes := measureBytes()
+	relay.SetFaults(nil, false)
+	network.converge(2*time.Second, "key/0")
+	if idleBytes := measureBytes(); waitingBytes > idleBytes {
+		t.Errorf("a waiting link carries %d bytes in two minutes, and an idle one %d", waitingBytes, idleBytes)
+	}
 }

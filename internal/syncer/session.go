@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -61,7 +62,9 @@ type Session struct {
 	progressSentAt time.Time
 	// isViewResumed says that the peer had the target of openView before it opened that.
 	isViewResumed bool
-	receiver      *transfer.Receiver
+	// unmeasuredTail is the part of openView whose size the next wire.SnapshotProgress reports.
+	unmeasuredTail store.Range
+	receiver       *transfer.Receiver
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -89,9 +92,11 @@ type Session struct {
 	offer             offerState
 	queries           queryTable
 	readQueries       []*wire.Query
+	standingProbe     standingProbe
 	gaps              gapState
 	confirm           confirmState
 	counts            countState
+	journalUpload     journalUpload
 	backlog           backlogMeter
 	deliveries        deliveryCounter
 	device            deviceSession
@@ -122,10 +127,11 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	defer r.mutex.Unlock()
 	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay, driver.Link.GetHandshakeRoundTrip())
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
-	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
+	s.fetch = r.scheduler.AddPeer(peer.Name, peer.IsRelay)
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
 	s.delayDuplicateFetch(now)
+	s.sender.Size.Expect(r.connectionSizes[s.getLinkName()])
 	s.queue(s.makeHello(version1Mark))
 	s.askAboutHoles()
 	s.queueEdgeMessages()
@@ -139,6 +145,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 func (s *Session) Close(now time.Time) {
 	s.receiver.Close()
 	s.sender.Close()
+	s.saveConnectionSize()
 	s.saveDownload()
 	s.closeSnapshot(now)
 	r := s.replica
@@ -210,7 +217,7 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 
 // produceFragments is the part of Next that reads the disk.
 func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool, err error) {
-	s.answerReadQueries()
+	s.answerReadQueries(now)
 	s.readCounts(now)
 	if !s.replica.config.IsRelay && !s.rows.maySendBlocks.Load() {
 		return nil, false, nil
@@ -224,7 +231,7 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 			return nil, false, err
 		}
 		if !more && !s.sender.IsSending() {
-			more = s.stepSnapshot(now) || s.serveFill(now)
+			more = s.stepSnapshot(now) || s.serveFill(now) || s.uploadJournal(now)
 		}
 	}
 	if s.sender.IsSending() {
@@ -247,8 +254,9 @@ func (s *Session) takeFrames(now time.Time, fragments [][]byte) [][]byte {
 		s.recordActivity(now)
 	}
 	s.outbox, s.outboxBytes, s.hasQueuedActivity = nil, 0, false
-	if len(frames) > 0 {
+	for _, frame := range frames {
 		s.edge.RecordSent(now)
+		s.sender.Size.AddSent(len(frame))
 	}
 	return frames
 }
@@ -329,6 +337,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 			return false, err
 		}
 		s.hasHello, s.hello = true, *m
+		s.sender.Size.Expect(m.ExpectedBytes)
 		if err = s.checkDataset(); err == nil {
 			s.recordHello(now)
 			s.replica.resumeFill(now)
@@ -349,11 +358,11 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.Heads:
 		s.handleHeads(m)
 	case *wire.Rows:
-		s.handleRows(m)
+		err = s.handleRows(m)
 	case *wire.Mark:
 		s.handleMark(m.Mark)
 	case *wire.SnapshotProgress:
-		s.replica.snapshotFiles.permille.Store(m.Permille)
+		s.handleSnapshotProgress(m)
 	case *wire.OtherRelay:
 		s.replica.devices.table.AddRelay(m.Name)
 	case *wire.Devices:

@@ -44,6 +44,12 @@ func (h Hole) EndsWithoutHead() bool {
 	return len(h.Heads) == 0 || h.Heads[len(h.Heads)-1].Position+1 < h.End
 }
 
+// EstimateMemory returns the bytes of h, and of its entries in Frontier.holeHeads.
+func (h Hole) EstimateMemory() int {
+	const entryBytes = 128
+	return entryBytes * (1 + len(h.Heads))
+}
+
 // History says which merged blocks the log does not store. Views share it, so it is replaced, never modified.
 type History struct {
 	// Holes ascend. Only the first may start at position 0.
@@ -67,7 +73,7 @@ func (h *History) IsInHole(position uint64) bool {
 	return hole.Contains(position)
 }
 
-// CoversZeroDot reports whether every block with the zero dot counts as merged. No context can tell whether a hole has such a block,
+// CoversZeroDot reports whether the replica drops the blocks with the zero dot. No context can tell whether a hole has such a block,
 // so a replica with a hole gets their versions only as state, or from carriers.
 func (h *History) CoversZeroDot() bool { return h.Horizon.End > 0 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -26,6 +27,8 @@ type retiredStore struct {
 	entries []string
 	files   []*logFile
 	indexes []layout.Directory
+	// logStart is the first log position that this run has read.
+	logStart uint64
 	// hasUnlistedFiles says that the listing of a directory has failed.
 	hasUnlistedFiles bool
 
@@ -40,7 +43,7 @@ type retiredStore struct {
 
 // listFiles starts again from the content of the disk.
 func (r *retiredStore) listFiles() error {
-	*r = retiredStore{set: r.set, generation: r.generation, directory: r.directory, isLeftover: r.isLeftover}
+	*r = retiredStore{set: r.set, generation: r.generation, directory: r.directory, isLeftover: r.isLeftover, logStart: math.MaxUint64}
 	names, err := r.listDirectory(r.directory)
 	current, findError := recovery.FindReplaceable(r.directory, layout.IndexDirectoryName)
 	if r.isLeftover {
@@ -100,8 +103,13 @@ func (r *retiredStore) listDirectory(directory layout.Directory) ([]string, erro
 
 func (r *retiredStore) isRemoved() bool { return len(r.entries) == 0 && !r.hasUnlistedFiles }
 
+// hasStagedCopies reports whether the second copy of the index's own staged blocks remains. It is removed with the index.
+func (r *retiredStore) hasStagedCopies() bool {
+	return slices.Contains(r.entries, layout.OwnStagedDirectoryName)
+}
+
 func (r *retiredStore) needsCarry() bool {
-	return !r.isCarried && !r.isWhole && (len(r.indexes) > 0 && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
+	return !r.isCarried && !r.isWhole && ((len(r.indexes) > 0 || r.hasStagedCopies()) && !r.isIndexSafe || slices.ContainsFunc(r.files, func(file *logFile) bool { return !file.isSafe }))
 }
 
 func (r *retiredStore) hasReadErrors() bool {
@@ -131,7 +139,11 @@ func (r *retiredStore) mergeNextFile(ctx context.Context) (hasMerged bool, err e
 	if index < 0 {
 		return false, nil
 	}
-	return true, r.files[index].merge(ctx, r.set.successor)
+	file := r.files[index]
+	if err = file.merge(ctx, r.set.successor); file.end > 0 {
+		r.logStart = min(r.logStart, file.start)
+	}
+	return true, err
 }
 
 func (r *retiredStore) scheduleUnmergedFiles() {
@@ -280,13 +292,18 @@ func (r *retiredStore) removeSafeFiles() (err error) {
 		return r.removeSafeLogFiles()
 	}
 	if r.isWhole || r.isIndexSafe {
+		if r.hasStagedCopies() {
+			if err = errors.Join(r.directory.GetChild(layout.OwnStagedDirectoryName).RemoveAll(), r.directory.Sync()); err == nil {
+				r.entries = slices.DeleteFunc(r.entries, func(name string) bool { return name == layout.OwnStagedDirectoryName })
+			}
+		}
 		r.indexes = slices.DeleteFunc(r.indexes, func(tables layout.Directory) bool {
 			removeError := errors.Join(tables.RemoveAll(), r.directory.Sync())
 			err = errors.Join(err, removeError)
 			return removeError == nil
 		})
 	}
-	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasUnlistedFiles {
+	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasStagedCopies() || r.hasUnlistedFiles {
 		return err
 	}
 	for _, name := range r.entries {
