@@ -554,6 +554,29 @@ func TestReaderIsListedAndIsNoCopy(t *testing.T) {
 	fleet.waitForErasure("reader", "catalogue")
 }
 
+// The writer is demoted while only the wiped relay is connected, so its entry for that relay stays.
+func TestWipedRelayAwaitsNoReader(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	other := fleet.openReady("other", identity.RoleRelay, relay)
+	fleet.keepAddress(relay)
+	fleet.keepAddress(other)
+	putValue(t, fleet.createDataset("catalogue", relay, other), "key", "value")
+	waitForKey(t, waitForDataset(t, other, "catalogue"), "key")
+	reader := fleet.open("reader", identity.RoleTablet, relay)
+	fleet.addGrant(relay, "reader", "catalogue:read")
+	waitForKey(t, waitForDataset(t, reader, "catalogue"), "key")
+	writer, _ := fleet.openGranted("writer", "catalogue", relay)
+	requireNoError(t, errors.Join(reader.Close(), other.Close()))
+	fleet.addGrant(relay, "writer", "catalogue:read")
+	waitForDatasets(t, writer, "catalogue:read default:write")
+
+	requireNoError(t, errors.Join(relay.Close(), os.RemoveAll(fleet.getDatasetDirectory("relay", "catalogue"))))
+	fleet.open("other", identity.RoleRelay)
+	_, err := waitForDataset(t, fleet.open("relay", identity.RoleRelay), "catalogue").Get(t.Context(), "key")
+	requireNoError(t, err)
+}
+
 func TestBackupAndVerifyCoverAllDatasets(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)

@@ -43,6 +43,7 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
 	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, IsUnsolicited: !link.IsOutbound() && n.hasSeeds(), IsReadOnly: link.IsReadOnly()}
+	peer.IsSelfReadOnly = !n.isRelay() && !n.statements.Set.GetRights(n.describeSelf(), n.name).MayUpload()
 	if descriptor := n.statements.Set.GetDescriptor(n.name); descriptor != nil {
 		peer.Genesis = descriptor.GetGenesisID()
 	}

@@ -29,7 +29,11 @@ func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled boo
 		s.offer.latest = newAnnouncement(&wire.Announce{Digest: m.Digest, State: m.State, Epoch: m.Epoch, End: m.End, OwnHealth: m.OwnHealth})
 		s.recordDevice(now, isFirst)
 		return true, nil
-	case *wire.Counts, *wire.Heads, *wire.Pruned, *wire.Gaps, *wire.VerifyRequest:
+	case *wire.Heads:
+		// A recovery may await the peer for a session from before its demotion. It can supply nothing, and answers only for itself.
+		m.Refs = nil
+		return m.Name != s.peer.Name || m.IsRelay, nil
+	case *wire.Counts, *wire.Pruned, *wire.Gaps, *wire.VerifyRequest:
 		return true, nil
 	}
 	return false, nil
@@ -37,6 +41,11 @@ func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled boo
 
 // hasAnnounced reports whether the peer has accepted the session and described itself, also if it is read-only.
 func (s *Session) hasAnnounced() bool { return s.offer.hasAnnouncement || s.hasReadOnlyAnnouncement }
+
+// isHolderReadOnly reports whether a tablet's entry for the session would make a reader a holder, which it never is.
+func (s *Session) isHolderReadOnly() bool {
+	return s.peer.IsReadOnly || s.peer.IsSelfReadOnly && s.peer.IsRelay
+}
 
 // mayFetch reports whether blocks or state may be taken from the peer now.
 func (s *Session) mayFetch() bool {

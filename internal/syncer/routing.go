@@ -67,7 +67,7 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 		switch next := r.sessionsByName[question.Name]; {
 		case question.Name == r.config.Name:
 			s.answerQuestion(m, question)
-		case next != nil && next.offer.hasAnnouncement:
+		case next != nil && next.hasAnnounced():
 			forwarded.Questions = []readiness.Question{question}
 			next.queueForwarded(&forwarded)
 		default:

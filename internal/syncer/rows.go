@@ -103,7 +103,7 @@ func (r *Replica) addEntries() (sessions []*Session, ownRows readiness.DeviceRow
 	var peers []readiness.Peer
 	for _, s := range r.sessions {
 		if s.rows.needsEntry {
-			if s.rows.needsEntry, sessions = false, append(sessions, s); !s.peer.IsReadOnly { // A reader is never a holder.
+			if s.rows.needsEntry, sessions = false, append(sessions, s); !s.isHolderReadOnly() {
 				peers = append(peers, s.getRowPeer())
 			}
 		}
@@ -234,7 +234,7 @@ func (r *Replica) renewRemovedEntries() {
 	record, rows := &r.record.current, r.devices.table.GetRowSet().GetRows(r.config.Name)
 	if record.HasForeignNumbers(rows) || rows.HasOverflow() {
 		for _, s := range r.sessions {
-			s.rows.needsEntry = s.rows.needsEntry || s.rows.isStarted && !rows.HasEntry(record.IncarnationID, s.getRowPeer())
+			s.rows.needsEntry = s.rows.needsEntry || s.rows.isStarted && !s.isHolderReadOnly() && !rows.HasEntry(record.IncarnationID, s.getRowPeer())
 		}
 	}
 }

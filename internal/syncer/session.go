@@ -30,8 +30,8 @@ type Peer struct {
 	IsRelay bool
 	// IsUnsolicited says that the peer has dialled this node, which has seeds of its own.
 	IsUnsolicited bool
-	// IsReadOnly says that no block may be taken from the peer.
-	IsReadOnly bool
+	// IsReadOnly says that no block may be taken from the peer, and IsSelfReadOnly that the peer takes none from this node.
+	IsReadOnly, IsSelfReadOnly bool
 	// Genesis, unless it is zero, is the only dataset that either end may have.
 	Genesis block.ID
 }

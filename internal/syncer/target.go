@@ -57,7 +57,7 @@ func (r *Replica) requestHeads(sourceQuestions []readiness.Question, request rea
 	m.Selection = request.Selection
 	var routed []readiness.Question
 	for _, question := range request.Questions {
-		if s := r.sessionsByName[question.Name]; s != nil && s.offer.hasAnnouncement {
+		if s := r.sessionsByName[question.Name]; s != nil && s.hasAnnounced() {
 			m.Questions = []readiness.Question{question}
 			s.queueForwarded(&m)
 		} else {
