@@ -20,7 +20,7 @@ func (s *Store) CarryForeign(carriers []*block.Block) (addedCount uint64, err er
 		for _, carrier := range carriers {
 			var needed []block.Operation
 			for i, operation := range carrier.Operations {
-				outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil)
+				outcome, live, err := s.findCarryOutcome(carrier, nil, i, nil, nil)
 				if err != nil {
 					return err
 				}
