@@ -64,7 +64,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	}
 	// A fleet that is restored as a whole has no peer left to learn them from.
 	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
-		err = first.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...))
+		err = errors.Join(first.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...)),
+			first.Attach(revocation.SignerFileName, []byte(n.credentials.FleetID())))
 	}
 	if statements := n.statements.Set.List(); len(statements) > 0 && n == n.root && err == nil {
 		err = first.Attach(storage.BackupFileName, statement.EncodePEM(statements...))

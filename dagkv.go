@@ -170,7 +170,7 @@ func (n *Node) openReplica() error {
 	if err != nil {
 		return err
 	}
-	if n.directories, err = openSubdirectories(replicaStore, n.isRelay() && n == n.root); err == nil && n.statements == nil {
+	if n.directories, err = openSubdirectories(replicaStore, n.options.DataDirectory, n.isRelay() && n == n.root); err == nil && n.statements == nil {
 		err = n.openRecords(replicaStore, n.directories, n.logger)
 	}
 	if err == nil {

@@ -166,6 +166,7 @@ func (n *Node) changeDownloads(change func()) {
 // limitReplica needs runMutex.
 func (n *Node) limitReplica(replica *syncer.Replica) {
 	replica.SetUploadOnly(n.GetSyncMode() == SyncUploadOnly || n.isLeaving && !n.needsDownload)
+	replica.SetMetered(n.GetSyncMode() == SyncMetered)
 	replica.SetDownloadsPaused(n.isDownloadPaused)
 }
 
@@ -173,7 +174,7 @@ func (n *Node) limitReplica(replica *syncer.Replica) {
 func (n *Node) getDatasetSyncMode() SyncMode {
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
-	if mode := n.GetSyncMode(); mode != SyncFull || !n.isLeaving || n.needsDownload {
+	if mode := n.GetSyncMode(); mode == SyncOff || !n.isLeaving || n.needsDownload {
 		return mode
 	}
 	return SyncUploadOnly

@@ -11,6 +11,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Staging whole packs](staging.md)
 - [Carrier blocks](carrier-blocks.md)
 - [The migration to store format 4](migration.md)
+- [Waiting for the writes of the first release](format-1-ancestors.md)
+- [Collected purges after a clone](collected-purges.md)
 - [Reading a base, and copying values late](value-cache.md)
 - [Scans that skip dead keys](skip-ranges.md)
 - [Local calls](local-calls.md)
@@ -23,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One rule for gaps and senders](gaps.md)
 - [Catch-up speed](catch-up-speed.md)
 - [Work that short connections repeat](short-connections.md)
+- [Stalls on ordinary links](link-stalls.md)
 - [Streams that overlap on a tablet](overlapping-streams.md)
 - [Bounding the control plane](control-plane.md)
 - [A relay under overload](overload.md)
@@ -52,6 +55,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Control files](control-files.md)
 - [Damaged and full disks](damage.md)
 - [One recovery path](retirement.md)
+- [The last lost writes of the storage](storage-faults.md)
 - [Disks that never fill for good](disk-space.md)
 - [The only copy of a write](second-copies.md)
 - [Which of my writes has nobody else?](outbox.md)
@@ -59,6 +63,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A block that nobody has](lost-blocks.md)
 - [When may a replaced disk serve?](replaced-disks.md)
 - [Contact rows in place of the upload barrier](contact-rows.md)
+- [Backward reads that the contact rows had left](row-faults.md)
 - [Detecting a rollback without a peer](rollback-detection.md)
 
 ## The network

@@ -22,6 +22,15 @@ type Run struct {
 	// CarriedEnd, unless it is 0, is the number of a later block whose confirmation stands for that of the run.
 	// Carriers precede that block for those of the run that a count cannot confirm.
 	CarriedEnd uint64
+	// Originals describes the first blocks of the run, if those are carriers of the device's writes of format 1.
+	Originals Originals
+}
+
+// Originals names the last of those writes, which descends from the others, by one of its versions.
+type Originals struct {
+	CarrierCount uint64
+	Key          string
+	Version      block.Version
 }
 
 // GetWriter returns the writer of the blocks.
@@ -46,12 +55,20 @@ type record struct {
 	removedEnd uint64
 	segments   []*segment
 	loss       Loss
+	// heldIDs are the segments that were unreadable when a run was carried. No confirmation covers their unread blocks.
+	heldIDs []uint64
 }
 
 func (r *record) encode() []byte {
 	content := codec.AppendUints(nil, r.loss.LostCount, r.loss.ReissuedCount, r.removedEnd, uint64(len(r.runs)))
 	for _, run := range r.runs {
-		content = codec.AppendUints(run.Last.Dot.Append(append(content, run.Last.ID[:]...)), run.Base, run.CarriedEnd)
+		content = codec.AppendUints(run.Last.Dot.Append(append(content, run.Last.ID[:]...)), run.Base, run.CarriedEnd, run.Originals.CarrierCount)
+		if originals := run.Originals; originals.CarrierCount > 0 {
+			content = codec.AppendBytes(codec.AppendUints(content, originals.Version.Time, originals.Version.HashPrefix), []byte(originals.Key))
+		}
+	}
+	for _, id := range r.heldIDs {
+		content = codec.AppendUints(content, 0, id) // No segment has the ID 0.
 	}
 	for _, listed := range r.segments {
 		if listed.isOpen || listed.needsRewrite {
@@ -75,10 +92,17 @@ func decodeRecord(content []byte) (r record, err error) {
 		var run Run
 		reader.Fill(run.Last.ID[:])
 		run.Last.Dot, run.Base, run.CarriedEnd = block.ReadDot(reader), reader.Uint(), reader.Uint()
+		if count := reader.Uint(); count > 0 {
+			run.Originals = Originals{CarrierCount: count, Version: block.Version{Time: reader.Uint(), HashPrefix: reader.Uint()}, Key: string(reader.Bytes())}
+		}
 		r.runs = append(r.runs, run)
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		listed := &segment{id: reader.Uint()}
+		if listed.id == 0 {
+			r.heldIDs = append(r.heldIDs, reader.Uint())
+			continue
+		}
 		for range reader.Count(reader.Len()) {
 			listed.spans = append(listed.spans, Span{block.Writer(reader.Uint()), reader.Uint(), reader.Uint()})
 		}
@@ -167,6 +191,15 @@ func (j *Journal) changeRecord(change, undo func()) error {
 	return err
 }
 
+// SetOriginals sets Run.Originals of writer. It is durable after the next Save.
+func (j *Journal) SetOriginals(writer block.Writer, originals Originals) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if index := j.findRun(writer); index >= 0 {
+		j.runs[index].Originals = originals
+	}
+}
+
 // ListRuns returns the runs, oldest first. It omits old ones that peers have confirmed.
 func (j *Journal) ListRuns() []Run {
 	j.mutex.Lock()
@@ -212,7 +245,7 @@ func (j *Journal) MarkCarried(writer block.Writer) error {
 			j.revision++
 		}
 	}
-	err := j.changeRecord(func() { index = j.findRun(writer); set(j.getLastNumber()) }, func() { set(previous) })
+	err := j.changeRecord(func() { index = j.findRun(writer); set(j.getLastNumber()); j.holdUnreadableSegments() }, func() { set(previous) })
 	if run, found := j.FindRun(writer); err == nil && found && run.CarriedEnd == 0 {
 		return fmt.Errorf("no block follows the run of writer %x", uint64(writer))
 	}

@@ -45,7 +45,7 @@ func (s *Store) selectForeignOperations(carriers []*block.Block) (selected []*bl
 	for _, carrier := range carriers {
 		for i, operation := range carrier.Operations {
 			version := carrier.GetVersion(i, nil)
-			outcome, _, err := s.findCarryOutcome(carrier, nil, i, nil)
+			outcome, _, err := s.findCarryOutcome(carrier, nil, i, nil, nil)
 			// A carrier in a filled hole has had its effect through the snapshot.
 			_, isCarried, positionError := s.state.FindCarrierPosition(operation.Key, version)
 			if err = errors.Join(err, positionError); err != nil {

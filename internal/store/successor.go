@@ -49,6 +49,9 @@ func (s *Store) openRetired(ctx context.Context) error {
 // Retired returns the retired stores.
 func (s *Store) Retired() *retirement.Set { return s.retired }
 
+// HasRetiredFiles reports whether a retired store or a held segment of the journal remains.
+func (s *Store) HasRetiredFiles() bool { return !s.retired.IsEmpty() || s.journal.HasHeldSegments() }
+
 // NeedsCarry reports whether the journal or a retired store may have a readable write that is not visible.
 func (s *Store) NeedsCarry() bool {
 	hasUnmerged, err := s.HasUnmergedWrites()
@@ -57,8 +60,8 @@ func (s *Store) NeedsCarry() bool {
 
 // CarryRetired follows a catch-up. It makes every readable write of the journal and of the retired stores visible, and reports the destroyed ones.
 func (s *Store) CarryRetired(ctx context.Context, now time.Time) error {
-	if !s.NeedsCarry() && s.retired.IsEmpty() {
-		return nil
+	if err := s.carryHeldSegments(now); err != nil || !s.NeedsCarry() && s.retired.IsEmpty() {
+		return err
 	}
 	// The staged blocks of this device are hidden too, and the originals of carried blocks would stay staged for ever.
 	if s.NeedsCarry() && s.View().StagedCount > 0 {
@@ -138,13 +141,20 @@ func (s *successor) HasReissuedOrphans() bool {
 func (s *successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation
 	err := change()
-	if ids := s.prunedIDs; len(ids) > 0 && s.GetLatestView().Horizon.End > 0 {
-		s.prunedIDs, err = nil, errors.Join(err, s.MarkPruned(ids))
+	if len(s.prunedIDs) > 0 && s.GetLatestView().Horizon.End > 0 {
+		err = errors.Join(err, s.MarkPruned(s.prunedIDs))
 	}
-	if err != nil {
+	if s.prunedIDs = nil; err != nil {
 		return err
 	}
 	return s.syncGeneration(generation)
+}
+
+func (s *successor) AddPrunedIDs(ids []block.ID) error {
+	return s.RunDurably(func() error {
+		s.prunedIDs = append(s.prunedIDs, ids...)
+		return nil
+	})
 }
 
 // Merge needs no admission for a whole log, whose files are removed in turn. On a full disk it still classifies the blocks, for a peer's confirmation.
@@ -176,7 +186,7 @@ func (s *successor) Merge(p *pack.Pack, isStaging bool) (statuses []retirement.B
 // findRetiredStatus returns the status of block index of p after the latest commit.
 func (s *Store) findRetiredStatus(p *pack.Pack, index int, acceptsStaged bool) (retirement.BlockStatus, error) {
 	ref := p.GetBlockLink(index).Ref()
-	position, isCovered, err := s.findCovered(ref, 0)
+	position, isCovered, err := s.findCovered(ref)
 	// A clone may have raised the count, and each author checks its own.
 	if err != nil || isCovered && (position != unknownPosition || !ref.Dot.IsLegacy() && !s.isOwn(&p.Blocks[index])) {
 		return retirement.StatusSafe, err
@@ -245,12 +255,14 @@ func (s *successor) commitCarriers(carriers []*block.Block) (carriedCount int, e
 	return carriedCount, err
 }
 
-// makeVersionCarrier returns nil if the store has the version. The carrier supersedes the live versions that the retired index names.
+// makeVersionCarrier returns nil if the store has the version, unless that is a delete that an earlier carry has read without its author.
+// The carrier supersedes the live versions that the retired index names.
 func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, error) {
 	s.LockPositions()
 	live, err := s.state.FindCommittedVersions(version.Key)
 	s.UnlockPositions()
-	if err != nil || slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version.Version }) {
+	isLive := slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version.Version })
+	if err != nil || isLive && (!version.Deleted || !s.wouldAddAuthor(version.Key, version.Version, version.Author, live)) {
 		return nil, err
 	}
 	// Without a dot, nothing tells a concurrent version from one whose name is forgotten, or whose key is purged.
@@ -265,6 +277,16 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 		}
 	}
 	return carrier, nil
+}
+
+// wouldAddAuthor reports whether author is known, and version is one of live and a delete without an author.
+func (s *Store) wouldAddAuthor(key []byte, version block.Version, author []byte, live []Entry) bool {
+	index := slices.IndexFunc(live, func(entry Entry) bool { return entry.Version == version })
+	if len(author) == 0 || index < 0 || !live[index].Deleted {
+		return false
+	}
+	content, err := s.state.ReadContent(key, live[index])
+	return err == nil && len(content.Author) == 0
 }
 
 func (s *successor) RecordLoss(carriedCount int) error {

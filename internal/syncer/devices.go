@@ -159,8 +159,14 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 	if err != nil {
 		d.table.MarkAllUnsaved()
 		d.revoked.isUnsaved = true
-	} else if r.config.IsRelay && committed.Generation == d.savedGeneration {
-		r.rows.unsynced = append(r.rows.unsynced, unsyncedRows{devices, committed})
+	} else if r.config.IsRelay && destination == r.store && committed.Generation == d.savedGeneration {
+		r.rows.commits.add(r.store, func(view *store.View) {
+			for _, device := range devices {
+				if view.Generation == committed.Generation {
+					d.table.GetRowSet().MarkStored(device.Rows)
+				}
+			}
+		})
 	}
 	return err
 }
@@ -191,8 +197,10 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 	}
 	hello := &wire.Hello{Genesis: r.getDataset(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
 	hello.Revision, hello.Capabilities, hello.IsUploadOnly = wire.Revision, s.capabilities, r.isUploadOnly
+	hello.ExpectedBytes = s.sender.Size.Estimate()
 	hello.IncarnationID, s.rows.sentIncarnationID = r.record.current.IncarnationID, r.record.current.IncarnationID
 	if s.peer.IsRelay {
+		hello.IsMetered = r.isMetered
 		hello.Release, hello.HasMetNoRelay = r.config.Release, !r.config.IsRelay && !r.devices.table.HasRelayMark()
 	}
 	return hello

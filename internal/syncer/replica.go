@@ -74,6 +74,8 @@ type Config struct {
 	Signer purgeproof.Signer
 	// IsPurgerPaused may be nil. It is for simulation.
 	IsPurgerPaused func() bool
+	// OnPackIngested may be nil. It is for simulation, and gets the blocks of each fetched pack and the number of its duplicates.
+	OnPackIngested func(hashes []block.Hash, duplicateCount int)
 	// Synchronous reads blocks and writes log records without goroutines or timeouts, for simulation.
 	Synchronous bool
 	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
@@ -134,30 +136,32 @@ type Replica struct {
 	mutex    sync.Mutex
 	sessions []*Session
 	// sessionsByName has the newest session of each peer.
-	sessionsByName map[string]*Session
-	scheduler      *schedule.Scheduler
-	snapshotClient *download.Client
-	readiness      readinessDriver
-	ownPause       ownPause
-	devices        deviceDriver
-	rows           rowDriver
-	upload         uploadState
-	repair         repairClient
-	fill           fillClient
-	carryover      carryover
-	deltas         deltaTotals
-	gaps           gapTracker
-	waiters        []*blockWaiter
-	relayQueries   relayQueryState
-	pruning        pruning
-	verifier       verifier
-	space          spaceState
-	hints          fetchHints
-	pacers         pacerSet
+	sessionsByName  map[string]*Session
+	scheduler       *schedule.Scheduler
+	snapshotClient  *download.Client
+	readiness       readinessDriver
+	ownPause        ownPause
+	devices         deviceDriver
+	rows            rowDriver
+	upload          uploadState
+	repair          repairClient
+	fill            fillClient
+	carryover       carryover
+	connectionSizes connectionSizes
+	deltas          deltaTotals
+	gaps            gapTracker
+	waiters         []*blockWaiter
+	relayQueries    relayQueryState
+	pruning         pruning
+	verifier        verifier
+	space           spaceState
+	hints           fetchHints
+	pacers          pacerSet
 
 	tree         *tree.Tree
 	endHistory   endHistory
 	isUploadOnly bool
+	isMetered    bool
 	// upstream is the session of the tree's upstream edge, or nil.
 	upstream *Session
 
@@ -186,6 +190,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		forgetter:           forgetter{prunedEnd: config.Store.View().GetPrunedEnd()},
 		totals:              totals{initialSnapshotCount: config.Store.View().SnapshotCount},
 		scheduler:           schedule.New(config.IsRelay),
+		connectionSizes:     make(connectionSizes),
 		sessionsByName:      make(map[string]*Session),
 		gaps:                gapTracker{records: make(map[block.Ref]gapRecord)},
 		tickRequests:        make(chan struct{}, 1),
@@ -304,7 +309,7 @@ func (r *Replica) tickSessions(now time.Time) (next time.Time, isCheckDue bool) 
 	}
 	r.lastTick = now
 	r.ownPause.update(now)
-	r.saveEndHeads()
+	r.rows.commits.run(r.store.View())
 	isCheckDue = !now.Before(r.nextCheck)
 	if (r.updateSpace(now) || r.isScheduleStale && !now.Before(r.nextSchedule)) && !isCheckDue {
 		r.updateSchedule(now)
@@ -368,17 +373,14 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 }
 
 func (r *Replica) runPeriodicChecks(now time.Time) {
-	r.scheduler.ExpireClaims(now)
 	r.checkLiveness(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
-		if now.Sub(s.offer.sentAt) >= announceInterval {
-			s.sendAnnouncement(now)
-		}
+		s.checkAnnouncement(now)
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
 		}
-		if s.snapshot.request != nil || s.fill.served.isCheckDue(now) {
+		if s.snapshot.request != nil || s.fill.served.isCheckDue(now) || s.standingProbe.isDue(now) {
 			s.driver.Wake()
 		}
 		s.evaluateOffer(now)

@@ -184,7 +184,7 @@ func (f *servedFetch) findFirstUnsent() uint64 {
 func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	f := &d.fetch
 	all := store.Range{First: f.cursor, End: conditions.LiveEnd}
-	lacking := d.subtractEcho([]store.Range{all}, all.End)
+	lacking := d.subtractEcho(d.subtractDropped(all), all.End)
 	if needsClaim && len(lacking) > 0 {
 		f.packer.pending, f.cursor, f.hasClaimedPush = lacking, all.End, true
 		d.claimPending(conditions)
@@ -206,10 +206,18 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	return nil
 }
 
+// subtractDropped returns positions without the blocks that the peer would drop.
+func (d *Sender) subtractDropped(positions store.Range) []store.Range {
+	if !d.fetch.request.DropsDotless {
+		return []store.Range{positions}
+	}
+	return subtractRanges([]store.Range{positions}, d.server.config.Store.ListDotless(positions))
+}
+
 func (d *Sender) startPlan(now time.Time) (err error) {
 	f, log := &d.fetch, d.server.config.Store
 	f.plan, err = dag.NewPlan(log, dag.Request{
-		Have: f.request.Have, Complete: f.request.IsComplete, Digest: f.request.Digest, Missing: f.request.Missing,
+		Have: f.request.Have, Complete: f.request.IsComplete, HeadDigests: f.request.HeadDigests, Missing: f.request.Missing,
 	})
 	if err != nil {
 		return err
@@ -218,6 +226,9 @@ func (d *Sender) startPlan(now time.Time) (err error) {
 		f.plan.Alignment = d.server.segments.getPackBlocks()
 	}
 	d.host.ResumePlan(f.plan)
+	if received := d.getReceived(); received != (block.ID{}) {
+		f.plan.MarkStored(received)
+	}
 	if unreplicated := log.View().Replication.Unreplicated; len(unreplicated) > 0 {
 		f.plan.SuggestFork(unreplicated[0].First)
 	}
@@ -233,6 +244,7 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		}
 	}
 	var step dag.Step
+	f.plan.MaxAskCount = d.Size.GetRefLimit()
 	d.runThrottled(f.plan.End()-f.plan.Cursor(), func() { step, err = f.plan.Next() })
 	d.lastDiscovery, d.isPlanDone = f.plan.SaveProgress(), step.Done
 	switch {
@@ -247,7 +259,7 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		f.cursor = f.plan.Cursor()
 		// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
 		all := store.Range{First: step.Send[0].First, End: step.Send[len(step.Send)-1].End}
-		foreign := d.subtractEcho([]store.Range{all}, f.cursor)
+		foreign := d.subtractEcho(d.subtractDropped(all), f.cursor)
 		f.packer.pending = subtractRanges(foreign, subtractRanges([]store.Range{all}, step.Send))
 		mayEcho := conditions.MayEcho && all.Len() >= backlogAlignment && slices.Equal(f.packer.pending, foreign)
 		if !f.request.IsExclusive && !f.hasCaughtUp {

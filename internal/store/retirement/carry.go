@@ -30,17 +30,21 @@ func (r *retiredStore) visitOwnStaged(ctx context.Context, visit func(*pack.Pack
 	if r.isLeftover || r.hasUnlistedFiles && len(r.files) == 0 && len(r.indexes) == 0 {
 		return nil
 	}
-	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), func(p *pack.Pack) error {
+	visitOwn := func(p *pack.Pack) error {
 		own, err := p.Select(func(i int) bool { return r.set.successor.IsOwnWrite(&p.Blocks[i]) })
 		if own == nil || err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 		return visit(own)
-	})
+	}
+	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), visitOwn)
 	if recovery.IsBadSector(err) && (r.hasUnlistedFiles || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })) {
 		r.isIndexUnreadable, err = true, nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return staging.Copies{Directory: r.watchIndex(r.directory.GetChild(layout.OwnStagedDirectoryName))}.Visit(visitOwn)
 }
 
 // restoreStaged durably passes this device's staged blocks to the successor. Only a provisional one stages them, since a later one may have carried them.
@@ -97,6 +101,9 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	if isLoss && !r.isLeftover && !entry.wasCarried && err == nil {
 		err = successor.RecordLoss(blockCount)
 	}
+	if areHolesMerged && len(entry.heads) > 0 && !r.isLeftover && len(r.indexes) == 1 && err == nil {
+		err = r.carryPrunedIDs(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -112,6 +119,18 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	hasEveryBlock := entry.hasHeads && !slices.Contains(entry.heads, block.Ref{}) && areHolesMerged && !hasUnmerged && !r.isLeftover && len(r.indexes) == 1 && !r.hasUnlistedFiles
 	r.isCarried, r.isIndexSafe = true, r.isIndexSafe || !r.isIndexUnreadable || hasEveryBlock
 	return nil
+}
+
+// carryPrunedIDs lets the successor, which has merged the holes, recognise this device's pruned blocks by their CIDs.
+func (r *retiredStore) carryPrunedIDs(ctx context.Context) error {
+	var batch []block.ID
+	err := state.VisitIntactPrunedIDs(r.watchIndex(r.indexes[0]), r.logStart, func(id block.ID) (err error) {
+		if batch = append(batch, id); len(batch) == pack.MaxBlocks {
+			batch, err = nil, r.set.successor.AddPrunedIDs(batch)
+		}
+		return errors.Join(err, ctx.Err())
+	})
+	return errors.Join(err, r.set.successor.AddPrunedIDs(batch))
 }
 
 func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, hasSkippedDamage bool, err error) {

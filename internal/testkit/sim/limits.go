@@ -14,6 +14,8 @@ const (
 	maxIdleElements  = 64
 	maxIdleBytes     = 64 << 10
 	maxStreamWriters = 1 << 13
+	// maxHoleEntries fill the syncer's holeBudgetBytes.
+	maxHoleEntries = 4096
 	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
 	maxFragmentBytes                             = 9 << 10
 	maxTabletCachedPacks                         = 32
@@ -42,6 +44,8 @@ var lengthLimits = map[string]int{
 	"syncer.pacer.boundaries":         1024,
 	"mergelog.Writer.copyBuffer":      1 << 20,
 	"mergelog.Writer.buffer":          1 << 20,
+	"frontier.History.Holes":          maxHoleEntries,
+	"frontier.Frontier.holeHeads":     maxHoleEntries,
 	"frontier.Fill.Missing":           1 << 16,
 	"syncer.fillSession.refused":      1 << 16,
 	"syncer.servedFill.refused":       4096,
@@ -56,13 +60,15 @@ type limitChecker struct {
 	node    *node
 	isIdle  bool
 	visited map[uintptr]bool
+	// path has the fields that lead to the visited value.
+	path []string
 }
 
 // checkLimits checks I6 on every running node.
 func (w *world) checkLimits(isIdle bool) {
 	for _, n := range w.nodes {
 		if n.process != nil {
-			checker := limitChecker{n, isIdle, make(map[uintptr]bool)}
+			checker := limitChecker{node: n, isIdle: isIdle, visited: make(map[uintptr]bool)}
 			checker.visitValue(reflect.ValueOf(n.process.replica), "")
 		}
 	}
@@ -70,7 +76,7 @@ func (w *world) checkLimits(isIdle bool) {
 
 func (c *limitChecker) checkSize(name string, size, limit int) {
 	if size > limit {
-		c.node.world.failf("I6: %s of %s has size %d, limit %d", name, c.node.name, size, limit)
+		c.node.world.failf("I6: %s of %s has size %d, limit %d, at %s", name, c.node.name, size, limit, strings.Join(c.path, "."))
 	}
 }
 
@@ -157,7 +163,9 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		// The decoder limits a pack and a request, and Pebble has its own goroutines.
 	default:
 		for i := range structType.NumField() {
+			c.path = append(c.path, structType.Field(i).Name)
 			c.visitValue(value.Field(i), typeName+"."+structType.Field(i).Name)
+			c.path = c.path[:len(c.path)-1]
 		}
 	}
 }
