@@ -20,6 +20,14 @@ import (
 	"github.com/norvane/dagkv/internal/statement"
 )
 
+// newDatasetFleet gives each node a port that it keeps across restarts, since descriptors name it.
+func newDatasetFleet(t *testing.T) *testFleet {
+	t.Helper()
+	fleet := newTestFleet(t)
+	fleet.hasFixedPorts = true
+	return fleet
+}
+
 func (f *testFleet) useAuthority(sign func(*authority.Authority) ([]byte, error)) []byte {
 	f.t.Helper()
 	signer, err := authority.Open(f.authority.Directory)
@@ -148,16 +156,8 @@ func (f *testFleet) waitForErasure(device, name string) {
 	})
 }
 
-// keepAddress makes node restart on its port, which descriptors name.
-func (f *testFleet) keepAddress(node *dagkv.Node) {
-	name := node.Status().Name
-	options := f.options[name]
-	options.ListenAddress = node.Address()
-	f.options[name] = options
-}
-
 func TestFleetWithoutDatasetsHasNoNewFiles(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	if dataset, err := tablet.Dataset(dagkv.DefaultDataset); dataset != tablet || describeDatasets(tablet) != "default:write" {
@@ -173,7 +173,7 @@ func TestFleetWithoutDatasetsHasNoNewFiles(t *testing.T) {
 }
 
 func TestTabletFindsItsDatasetsFromOneSeed(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	seed := fleet.openReady("seed", identity.RoleRelay)
 	first, second := fleet.openReady("first", identity.RoleRelay, seed), fleet.openReady("second", identity.RoleRelay, seed)
 	putValue(t, fleet.createDataset("north", first, second), "orders/north", "1")
@@ -215,7 +215,7 @@ func TestTabletFindsItsDatasetsFromOneSeed(t *testing.T) {
 }
 
 func TestInvalidStatementsAndNamesAreRefused(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	for _, name := range []string{"", "_fleet", "North", "../north", "*", strings.Repeat("a", 64)} {
@@ -237,7 +237,7 @@ func TestInvalidStatementsAndNamesAreRefused(t *testing.T) {
 }
 
 func TestCreationIsIdempotentAcrossARestart(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	other := fleet.openReady("other", identity.RoleRelay, relay)
 	genesis, err := relay.CreateDataset("north")
@@ -255,7 +255,7 @@ func TestCreationIsIdempotentAcrossARestart(t *testing.T) {
 }
 
 func TestLeavingOfflineUploadsBeforeItErases(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	relayNorth := fleet.createDataset("north", relay)
 	tablet, north := fleet.openGranted("tablet", "north", relay)
@@ -300,7 +300,7 @@ func TestLeavingOfflineUploadsBeforeItErases(t *testing.T) {
 func TestLeavingDuringWritesLosesNoAcknowledgedWrite(t *testing.T) {
 	for name, remaining := range map[string][]string{"removal": nil, "demotion": {"north:read"}} {
 		t.Run(name, func(t *testing.T) {
-			fleet := newTestFleet(t)
+			fleet := newDatasetFleet(t)
 			relay := fleet.openReady("relay", identity.RoleRelay)
 			relayNorth := fleet.createDataset("north", relay)
 			tablet, north := fleet.openGranted("tablet", "north", relay)
@@ -333,9 +333,8 @@ func TestLeavingDuringWritesLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 func TestLeavingWaitsForARelayAndNotForATablet(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	fleet.keepAddress(relay)
 	fleet.createDataset("north", relay)
 	neighbour, neighbourNorth := fleet.openGranted("neighbour", "north", relay)
 	tablet, _ := fleet.openGranted("tablet", "north", relay)
@@ -355,9 +354,8 @@ func TestLeavingWaitsForARelayAndNotForATablet(t *testing.T) {
 }
 
 func TestLeavingUploadsAgainToAWipedRelay(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	fleet.keepAddress(relay)
 	fleet.createDataset("north", relay)
 	tablet, north := fleet.openGranted("tablet", "north", relay)
 	requireNoError(t, north.WaitForRelay(newTestContext(t), putValue(t, north, "key", "value").Block))
@@ -374,7 +372,7 @@ func TestLeavingUploadsAgainToAWipedRelay(t *testing.T) {
 }
 
 func TestForcedRemovalKeepsUnsentWritesForExport(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	relayNorth := fleet.createDataset("north", relay)
 	tablet, north := fleet.openGranted("tablet", "north", relay)
@@ -407,7 +405,7 @@ func listEntries(t *testing.T, directory string) (names []string) {
 }
 
 func TestLeavingTheDefaultDatasetKeepsWhatAllShare(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	fleet.createDataset("north", relay)
 	tablet, north := fleet.openGranted("tablet", "north", relay)
@@ -443,7 +441,7 @@ func TestLeavingTheDefaultDatasetKeepsWhatAllShare(t *testing.T) {
 }
 
 func TestStartCompletesAnInterruptedErasure(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	putValue(t, relay, "key", "value")
 	fleet.createDataset("north", relay)
@@ -466,7 +464,7 @@ func TestStartCompletesAnInterruptedErasure(t *testing.T) {
 }
 
 func TestRemovedRelayHandsOverAndIsNotAwaited(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	fleet.configure = func(options *dagkv.Options) { options.DisableDiscovery = false }
 	seed := fleet.openReady("seed", identity.RoleRelay)
 	old := fleet.openReady("old", identity.RoleRelay, seed)
@@ -485,8 +483,39 @@ func TestRemovedRelayHandsOverAndIsNotAwaited(t *testing.T) {
 	requireNoError(t, err)
 }
 
+// The new relay cannot become ready without the old one, whose blocks it has merged long before that.
+func TestOnlyRelayStaysUntilItsSuccessorIsReady(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	old := fleet.openReady("old", identity.RoleRelay)
+	successor := fleet.openReady("successor", identity.RoleRelay, old)
+	putValue(t, fleet.createDataset("north", old), "key", "value")
+	north := fleet.createDataset("north", successor)
+	fleet.waitForErasure("old", "north")
+	_, err := north.Get(t.Context(), "key")
+	requireNoError(t, err)
+}
+
+func TestReturningTabletAwaitsNoHolderThatHasLeft(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.createDataset(dagkv.DefaultDataset, relay)
+	holder, _ := fleet.openGranted("holder", dagkv.DefaultDataset, relay)
+	tablet := fleet.open("tablet", identity.RoleTablet, relay, holder)
+	fleet.addGrant(relay, "tablet", dagkv.DefaultDataset)
+	waitUntil(t, "the tablet has both peers", func() bool {
+		return len(slices.DeleteFunc(tablet.Status().Peers, func(peer dagkv.PeerStatus) bool { return !peer.Connected })) == 2
+	})
+	putValue(t, waitForDataset(t, tablet, dagkv.DefaultDataset), "key", "value")
+	waitForKey(t, relay, "key")
+	requireNoError(t, errors.Join(tablet.Close(), os.RemoveAll(fleet.options["tablet"].DataDirectory)))
+	fleet.addGrant(relay, "holder")
+	waitForDatasets(t, holder, "")
+	_, err := fleet.openReady("tablet", identity.RoleTablet, relay).Get(t.Context(), "key")
+	requireNoError(t, err)
+}
+
 func TestHeadOfficeRelayHoldsEveryDatasetAndNoTabletNeedsIt(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	fleet.configure = func(options *dagkv.Options) { options.DisableDiscovery = false }
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	office := fleet.openReady("office", identity.RoleRelay, relay)
@@ -512,9 +541,8 @@ func TestHeadOfficeRelayHoldsEveryDatasetAndNoTabletNeedsIt(t *testing.T) {
 }
 
 func TestReaderIsListedAndIsNoCopy(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	fleet.keepAddress(relay)
 	catalogue := fleet.createDataset("catalogue", relay)
 	reader := fleet.open("reader", identity.RoleTablet, relay)
 	fleet.addGrant(relay, "reader", "catalogue:read")
@@ -556,11 +584,9 @@ func TestReaderIsListedAndIsNoCopy(t *testing.T) {
 
 // The writer is demoted while only the wiped relay is connected, so its entry for that relay stays.
 func TestWipedRelayAwaitsNoReader(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	other := fleet.openReady("other", identity.RoleRelay, relay)
-	fleet.keepAddress(relay)
-	fleet.keepAddress(other)
 	putValue(t, fleet.createDataset("catalogue", relay, other), "key", "value")
 	waitForKey(t, waitForDataset(t, other, "catalogue"), "key")
 	reader := fleet.open("reader", identity.RoleTablet, relay)
@@ -578,7 +604,7 @@ func TestWipedRelayAwaitsNoReader(t *testing.T) {
 }
 
 func TestBackupAndVerifyCoverAllDatasets(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	other := fleet.openReady("other", identity.RoleRelay, relay)
 	expected := map[string][]dagkv.Record{}
@@ -612,7 +638,7 @@ func TestBackupAndVerifyCoverAllDatasets(t *testing.T) {
 }
 
 func TestFailingDatasetsDelayNoOther(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	gone := fleet.openReady("gone", identity.RoleRelay, relay)
 	fleet.createDataset("joining", gone)
@@ -648,7 +674,7 @@ func TestFailingDatasetsDelayNoOther(t *testing.T) {
 }
 
 func TestRevocationEndsEveryDataset(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	seed := fleet.openReady("seed", identity.RoleRelay)
 	relay := fleet.openReady("relay", identity.RoleRelay, seed)
 	fleet.createDataset(dagkv.DefaultDataset, seed)

@@ -74,7 +74,7 @@ func (d *modifiedDevice) waitForRefusal(t *testing.T) {
 }
 
 func TestDeviceWithoutAValidGrantReceivesNothing(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	descriptor := fleet.signDescriptor("north", relay)
 	fleet.createDataset("south", relay)
@@ -106,7 +106,7 @@ func TestDeviceWithoutAValidGrantReceivesNothing(t *testing.T) {
 }
 
 func TestDeviceThatHasLeftIsRefused(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	fleet.createDataset("north", relay)
 	tablet, _ := fleet.openGranted("tablet", "north", relay)
@@ -120,7 +120,7 @@ func TestDeviceThatHasLeftIsRefused(t *testing.T) {
 
 // The modified device has no connection to a relay, and so keeps presenting its old grant.
 func TestTabletSendsNothingToANeighbourWithAnOldGrant(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	fleet.createDataset(dagkv.DefaultDataset, relay)
 	strangerFile, neighbourFile := fleet.authority.Enroll(t, "stranger", identity.RoleTablet), fleet.authority.Enroll(t, "neighbour", identity.RoleTablet)
@@ -175,7 +175,7 @@ func (d *modifiedDevice) serveStore(t *testing.T, name, dataset, directory strin
 }
 
 func TestWritesOfAModifiedReaderReachNobody(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	catalogue := fleet.createDataset("catalogue", relay)
 	reader, dataset := fleet.openGranted("reader", "catalogue", relay)
@@ -200,10 +200,9 @@ func TestWritesOfAModifiedReaderReachNobody(t *testing.T) {
 }
 
 func TestEmptyRelayRefusesAWrongGenesis(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	descriptor := fleet.signDescriptor("north", relay)
-	fleet.keepAddress(relay)
 	requireNoError(t, errors.Join(relay.Close(), os.RemoveAll(fleet.getDatasetDirectory("relay", "north"))))
 	relay = fleet.open("relay", identity.RoleRelay)
 	requireNoError(t, relay.AddStatement(descriptor))
@@ -221,9 +220,8 @@ func TestEmptyRelayRefusesAWrongGenesis(t *testing.T) {
 }
 
 func TestDestroyedStatementsAreReplacedOrRefused(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	fleet.keepAddress(relay)
 	fleet.createDataset("north", relay)
 	tablet, north := fleet.openGranted("tablet", "north", relay)
 	requireNoError(t, relay.Close())
@@ -251,7 +249,7 @@ func TestDestroyedStatementsAreReplacedOrRefused(t *testing.T) {
 }
 
 func TestRelaysSpreadStatementsWithoutTheirSeed(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	seed := fleet.openReady("seed", identity.RoleRelay)
 	first, second := fleet.open("first", identity.RoleRelay, seed), fleet.open("second", identity.RoleRelay, seed)
 	fleet.createDataset("north", first)

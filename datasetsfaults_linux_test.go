@@ -80,7 +80,7 @@ func TestKillsWhileLeavingLoseNoWrite(t *testing.T) {
 			}
 		}
 	}
-	fleet, random := newTestFleet(t), rand.New(rand.NewPCG(1, 2))
+	fleet, random := newDatasetFleet(t), rand.New(rand.NewPCG(1, 2))
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	requireNoError(t, fleet.open("tablet", identity.RoleTablet).Close())
 	job := killedNode{fleet.options["tablet"].DataDirectory, fleet.options["tablet"].CredentialsFile, []string{relay.Address()}}
@@ -129,7 +129,7 @@ func TestKillsWhileCreatingKeepEachGenesis(t *testing.T) {
 			fmt.Println("saved", genesis)
 		}
 	}
-	fleet, random := newTestFleet(t), rand.New(rand.NewPCG(3, 4))
+	fleet, random := newDatasetFleet(t), rand.New(rand.NewPCG(3, 4))
 	requireNoError(t, fleet.openReady("relay", identity.RoleRelay).Close())
 	var created []string
 	for range 10 {
@@ -157,7 +157,7 @@ func TestKillsWhileCreatingKeepEachGenesis(t *testing.T) {
 }
 
 func TestLeavingOnAFullDisk(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	disk := mountSmallDisk(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	datasets := []*dagkv.Node{fleet.createDataset("north", relay), fleet.createDataset("south", relay), relay}
@@ -184,7 +184,7 @@ func TestLeavingOnAFullDisk(t *testing.T) {
 
 // A restored tablet has its own later write only as a staged block, since the relay withholds the parent.
 func TestLeavingWaitsForStagedWrites(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	relayNorth := fleet.createDataset("north", relay)
 	tablet, north := fleet.openGranted("tablet", "north", relay)
@@ -208,7 +208,7 @@ func TestLeavingWaitsForStagedWrites(t *testing.T) {
 
 // The relay's fetches of the first dataset hang, so its turn does not end by itself.
 func TestFirstDatasetOfAGrantDownloadsFirst(t *testing.T) {
-	fleet := newTestFleet(t)
+	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	relayFirst, relaySecond := fleet.createDataset("first", relay), fleet.createDataset("second", relay)
 	tablet := fleet.open("tablet", identity.RoleTablet, relay)

@@ -111,6 +111,9 @@ func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) 
 		status := n.Status()
 		health := status.Health
 		own.SetAwaited(status.AwaitedDevices)
+		if mesh := n.mesh.Load(); mesh != nil {
+			mesh.SetAwaited(status.AwaitedDevices)
+		}
 		if !slices.Contains([]HealthCode{HealthCurrent, HealthOffline, HealthReconnecting, HealthSyncOff, HealthNoRelay}, health.Code) {
 			own.Health = string(health.Code)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 // testTimeout detects a hang.
@@ -31,6 +32,8 @@ type testFleet struct {
 	options   map[string]dagkv.Options
 	// configure, if set, adjusts the options of each node that is opened.
 	configure func(*dagkv.Options)
+	// hasFixedPorts makes each node restart on its port.
+	hasFixedPorts bool
 }
 
 func newTestFleet(t *testing.T) *testFleet {
@@ -47,6 +50,11 @@ func (f *testFleet) open(name string, role identity.Role, peers ...*dagkv.Node) 
 		options = dagkv.Options{
 			DataDirectory: filepath.Join(f.t.TempDir(), "data"), CredentialsFile: f.authority.Enroll(f.t, name, role),
 			ListenAddress: "127.0.0.1:0", DisableDiscovery: true, DisableMDNS: true,
+		}
+		if f.hasFixedPorts {
+			var err error
+			options.ListenAddress, err = nodeprocess.AllocateAddress()
+			requireNoError(f.t, err)
 		}
 		if len(f.options) == 0 {
 			requireNoError(f.t, dagkv.Init(options.DataDirectory, options.CredentialsFile))

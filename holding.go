@@ -111,7 +111,8 @@ func (h heldNode) HandOver(ctx context.Context) error {
 			isUploadOnly := h.isLeaving // Only the manager's calls write it, and this is one.
 			if check == nil || isUploadOnly && view.Digest() != checked.Digest() || hasUnmerged {
 				checked, check = view, run.replica.NewCopyCheck()
-				check.RequirePeer(h.isStayingRelay)
+				// A relay that is still joining may need this node, as the last ready one, to become ready.
+				check.RequireReadyPeer(h.isStayingRelay)
 			}
 			if !hasUnmerged && view.Replication.UnrelayedCount == 0 && (view.BlockCount == 0 || check.Poll(time.Now())) {
 				if !isUploadOnly {

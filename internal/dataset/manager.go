@@ -25,7 +25,7 @@ type Replica interface {
 	GetProgress() Progress
 	// GetContent fails while the content is unknown, as during a rebuild.
 	GetContent(ctx context.Context) (Content, error)
-	// HandOver returns once a relay that is not leaving has every block. In Mode.IsLeaving the replica is then disconnected, and can gain no other.
+	// HandOver returns once a ready relay that is not leaving has every block. In Mode.IsLeaving the replica is then disconnected, and can gain no other.
 	HandOver(ctx context.Context) error
 	// Close ends all calls and releases the directory.
 	Close()

@@ -47,6 +47,8 @@ type Mesh struct {
 
 	planner *topology.Planner
 	seeds   []string
+	// awaitedNames is set by SetAwaited.
+	awaitedNames []string
 	// planTime is when the planner is due. It is zero after an event.
 	planTime time.Time
 	// links holds the newest connection of each peer name.

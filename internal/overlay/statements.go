@@ -134,6 +134,9 @@ func (o *Overlay) announceStatements(links func(yield func(*Link) bool)) {
 				neighbours = append(neighbours, name)
 			}
 		}
+		for _, mesh := range o.meshes {
+			neighbours = append(neighbours, mesh.awaitedNames...)
+		}
 	}
 	for link := range links {
 		if link.statements != nil {
@@ -141,6 +144,17 @@ func (o *Overlay) announceStatements(links func(yield func(*Link) bool)) {
 				link.startFlush()
 			}
 		}
+	}
+}
+
+// SetAwaited makes a tablet ask for the statements about the devices for which its recovery waits, since they may have left the dataset.
+func (m *Mesh) SetAwaited(names []string) {
+	o := m.overlay
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.isRelay() && !slices.Equal(names, m.awaitedNames) {
+		m.awaitedNames = names
+		o.announceStatements(o.allLinks)
 	}
 }
 

@@ -53,8 +53,8 @@ func (c *CopyCheck) Restart(unmerged ...block.Ref) {
 	c.heads, c.unmerged, c.proofs = store.ListRefs(c.replica.store.View().Heads), unmerged, make(map[*Session]*copyProof)
 }
 
-// RequirePeer makes only the copy of a peer count for which isAccepted holds. That must not block or call the replica.
-func (c *CopyCheck) RequirePeer(isAccepted func(Peer) bool) { c.isAccepted = isAccepted }
+// RequireReadyPeer makes only the copy of a ready peer count for which isAccepted holds. That must not block or call the replica.
+func (c *CopyCheck) RequireReadyPeer(isAccepted func(Peer) bool) { c.isAccepted = isAccepted }
 
 // RecordRelays adds the connected relays to those that c has seen. Poll does so too.
 func (c *CopyCheck) RecordRelays() {
@@ -77,7 +77,7 @@ func (c *CopyCheck) Poll(now time.Time) bool {
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(c.proofs, func(s *Session, _ *copyProof) bool { return s.hasFailed })
 	isUsable := func(s *Session) bool {
-		return !s.hasFailed && !r.isRevoked(s.peer.Name) && (c.isAccepted == nil || c.isAccepted(s.peer))
+		return !s.hasFailed && !r.isRevoked(s.peer.Name) && (c.isAccepted == nil || c.isAccepted(s.peer) && s.isPeerReady())
 	}
 	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
 	view := r.store.View()

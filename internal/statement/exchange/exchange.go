@@ -17,7 +17,7 @@ const (
 	// maxPendingCount ends a connection whose peer sends requests and does not read the replies.
 	maxPendingCount = 1 << 18
 	// maxWatchedKeys limits the keys that a tablet has named. The oldest is dropped.
-	maxWatchedKeys = 128
+	maxWatchedKeys = 1024
 )
 
 // Exchange is the state of one end of a connection. It is not safe for concurrent use.
@@ -54,8 +54,8 @@ func (e *Exchange) Lead() {
 	}
 }
 
-// Update queues the announcements that a change of the set or of neighbours calls for. neighbours are the tablets
-// to which this tablet is connected. It asks for their grants, so that it cannot be held to one that has been replaced.
+// Update queues the announcements that a change of the set or of neighbours calls for. neighbours are the devices
+// to which this tablet is connected, or for which it waits. It asks for their statements, so that it is not held to replaced ones.
 func (e *Exchange) Update(neighbours []string) {
 	if e.isBetweenRelays() || e.set.CountChanges() == 0 {
 		return
