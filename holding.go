@@ -3,7 +3,6 @@ package dagkv
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -137,21 +136,29 @@ func (n *Node) isStayingRelay(peer syncer.Peer) bool {
 }
 
 func (h heldNode) Close() {
-	cause := context.Cause(h.root.closing)
-	if cause == nil {
-		cause = fmt.Errorf("%w: this node has left %q", ErrUnknownDataset, h.name)
+	h.stopHolding(ErrClosed)
+	if h.Node != h.root { // The lock of that store stays until the other datasets have closed.
+		h.closeStoreAndLog()
 	}
+}
+
+func (h heldNode) CloseForErasure() error {
+	h.stopHolding(fmt.Errorf("%w: this node has left %q", ErrUnknownDataset, h.name))
+	if h.closeStoreAndLog(); h.Node == h.root {
+		return h.lockRoot()
+	}
+	return nil
+}
+
+func (h heldNode) stopHolding(cause error) {
 	if h.Node != h.root {
 		h.startClose(cause)
 	}
 	h.stopReplica(cause)
-	var err error
-	if h.Node != h.root {
-		err = h.closeStore()
-	} else if h.closing.Err() == nil { // Otherwise its lock stays until the other datasets have closed.
-		err = errors.Join(h.closeStore(), h.lockRoot())
-	}
-	if err != nil {
+}
+
+func (h heldNode) closeStoreAndLog() {
+	if err := h.closeStore(); err != nil {
 		h.logger.Warn("cannot close the store", "error", err)
 	}
 }

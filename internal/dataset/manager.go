@@ -27,8 +27,10 @@ type Replica interface {
 	GetContent(ctx context.Context) (Content, error)
 	// HandOver returns once a ready relay that is not leaving has every block. In Mode.IsLeaving the replica is then disconnected, and can gain no other.
 	HandOver(ctx context.Context) error
-	// Close ends all calls and releases the directory.
+	// Close ends all calls.
 	Close()
+	// CloseForErasure is Close for a dataset that the node has left. Unless it fails, nothing else uses the directory.
+	CloseForErasure() error
 }
 
 // Mode says what a replica may do.

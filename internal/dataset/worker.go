@@ -176,12 +176,17 @@ func (w *worker) openReplica() (err error) {
 	return err
 }
 
-func (w *worker) closeReplica() {
+// takeReplica hides the dataset, and returns its replica or nil.
+func (w *worker) takeReplica() (replica Replica) {
 	w.setHeld(nil)
 	w.startTurns(Mode{})
-	if w.replica != nil {
-		w.replica.Close()
-		w.replica = nil
+	replica, w.replica = w.replica, nil
+	return replica
+}
+
+func (w *worker) closeReplica() {
+	if replica := w.takeReplica(); replica != nil {
+		replica.Close()
 	}
 }
 
@@ -213,8 +218,11 @@ func (w *worker) eraseIfUnneeded(ctx context.Context, p plan) (isErased bool, er
 }
 
 func (w *worker) erase() error {
-	w.closeReplica()
-	if err := w.manager.config.Directory.Erase(w.name); err != nil {
+	err := w.takeReplica().CloseForErasure()
+	if err == nil {
+		err = w.manager.config.Directory.Erase(w.name)
+	}
+	if err != nil {
 		return fmt.Errorf("erase: %w", err)
 	}
 	return nil
