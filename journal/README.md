@@ -79,6 +79,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Proxies and load balancers](proxies.md)
 - [Four stalls in dialling and discovery](dial-stalls.md)
 - [Credentials: handshake size, renewal and revocation](credentials.md)
+- [Datasets, statements and leaving](datasets.md)
 
 ## Interfaces
 
