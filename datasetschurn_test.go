@@ -81,6 +81,22 @@ func (f *churnFleet) changeRelays(name string, relays ...string) {
 	})))
 }
 
+func (f *churnFleet) applyRandomChange() {
+	switch device := f.choose(slices.Concat(f.relays, f.tablets)); f.random.IntN(9) {
+	case 0, 1, 2:
+		f.changeGrant(f.choose(f.tablets))
+	case 3:
+		f.changeRelays(f.choose(f.names), f.choose(f.relays), f.choose(f.relays))
+	case 4:
+		requireNoError(f.t, f.nodes[device].Close())
+		f.start(device)
+	case 5:
+		f.wipe(f.choose(f.tablets))
+	default:
+		requireNoError(f.t, f.nodes[device].SetSyncMode([]dagkv.SyncMode{dagkv.SyncOff, dagkv.SyncFull, dagkv.SyncFull}[f.random.IntN(3)]))
+	}
+}
+
 func (f *churnFleet) writeEverywhere(round int) {
 	f.mutex.Lock()
 	nodes, wipeCounts := maps.Clone(f.nodes), maps.Clone(f.wipeCounts)
@@ -140,6 +156,21 @@ func (f *churnFleet) findDifference() string {
 	return ""
 }
 
+func (f *churnFleet) waitUntilSettled() {
+	difference := f.findDifference()
+	for deadline := time.Now().Add(testTimeout); difference != "" && time.Now().Before(deadline); difference = f.findDifference() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if difference != "" || len(f.keys) < len(f.names) {
+		f.t.Errorf("%d datasets have writes; %s", len(f.keys), difference)
+		for device, node := range f.nodes {
+			for _, dataset := range node.ListDatasets() {
+				f.t.Log(device, dataset.Name, dataset.Access, dataset.Status.MergedBlocks, dataset.Status.UnconfirmedBlocks, dataset.Status.Health)
+			}
+		}
+	}
+}
+
 func TestChangesOfGrantsAndRelaysLoseNoWrite(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -184,37 +215,14 @@ func TestChangesOfGrantsAndRelaysLoseNoWrite(t *testing.T) {
 			})
 			defer stopWriter()
 			for range 60 {
-				switch device := f.choose(devices); f.random.IntN(9) {
-				case 0, 1, 2:
-					f.changeGrant(f.choose(f.tablets))
-				case 3:
-					f.changeRelays(f.choose(f.names), f.choose(f.relays), f.choose(f.relays))
-				case 4:
-					requireNoError(t, f.nodes[device].Close())
-					f.start(device)
-				case 5:
-					f.wipe(f.choose(f.tablets))
-				default:
-					requireNoError(t, f.nodes[device].SetSyncMode([]dagkv.SyncMode{dagkv.SyncOff, dagkv.SyncFull, dagkv.SyncFull}[f.random.IntN(3)]))
-				}
+				f.applyRandomChange()
 				time.Sleep(time.Duration(f.random.IntN(400)) * time.Millisecond)
 			}
 			stopWriter()
 			for _, node := range f.nodes {
 				requireNoError(t, node.SetSyncMode(dagkv.SyncFull))
 			}
-			difference := f.findDifference()
-			for deadline := time.Now().Add(testTimeout); difference != "" && time.Now().Before(deadline); difference = f.findDifference() {
-				time.Sleep(100 * time.Millisecond)
-			}
-			if difference != "" || len(f.keys) < len(f.names) {
-				t.Errorf("%d datasets have writes; %s", len(f.keys), difference)
-				for device, node := range f.nodes {
-					for _, dataset := range node.ListDatasets() {
-						t.Log(device, dataset.Name, dataset.Access, dataset.Status.MergedBlocks, dataset.Status.UnconfirmedBlocks, dataset.Status.Health)
-					}
-				}
-			}
+			f.waitUntilSettled()
 		})
 	}
 }

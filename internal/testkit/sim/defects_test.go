@@ -32,7 +32,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.UnfragmentedPack:       `I6: .* sends a frame`,
 	defect.UnboundedPackCache:     `I6: mergelog.packCache`,
 	defect.CommitUnderMutex:       `I14: .* under the replica's mutex`,
-	defect.UnboundedLivePacks:     `I6: transfer.packCache`,
+	defect.UnboundedLivePacks:     `I6: transfer.packLRU`,
 	defect.UnboundedWindow:        `I6: the data in flight`,
 	defect.LeakedSendTimes:        `I6: transfer.flowControl.inFlight`,
 	defect.DropPacksDuringGap:     `.*I7: `,

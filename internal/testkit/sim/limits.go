@@ -37,7 +37,7 @@ var lengthLimits = map[string]int{
 	"journal.Journal.lastRead":        4096,
 	"frontier.Local.Spans":            4096,
 	"store.View.localSpans":           4096,
-	"transfer.packCache.entries":      2048,
+	"transfer.packLRU.entries":        2048,
 	"wire.Query.Refs":                 1024,
 	"pack.dotEncoder.lastSequences":   maxStreamWriters,
 	"pack.dotDecoder.lastDots":        maxStreamWriters,
@@ -132,7 +132,7 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		c.visitValue(value.FieldByName("tables"), name)
 	case typeName == "state.valueRun":
 		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
-	case typeName == "transfer.packCache" && !c.node.isRelay:
+	case typeName == "transfer.packLRU" && !c.node.isRelay:
 		c.checkSize(typeName, value.FieldByName("entries").Elem().FieldByName("items").Len(), maxTabletCachedPacks)
 	case typeName == "mergelog.packCache":
 		// One pack stays, whatever its size.
