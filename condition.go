@@ -30,6 +30,7 @@ const (
 	ConditionUpdating     Condition = "updating"
 	ConditionReconnecting Condition = "reconnecting"
 	ConditionCurrent      Condition = "current"
+	ConditionLeft         Condition = "left"
 	ConditionRevoked      Condition = "revoked"
 )
 
@@ -39,6 +40,8 @@ func DeriveCondition(device FleetDevice, now time.Time) Condition {
 	switch device.Health {
 	case HealthRevoked:
 		return ConditionRevoked
+	case HealthLeft:
+		return ConditionLeft
 	case HealthJoining, HealthRecovering, HealthCatchingUp, HealthUploading:
 	case HealthCurrent:
 		connected = ConditionCurrent

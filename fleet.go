@@ -68,8 +68,10 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 		}
 		if record.Name == n.credentials.Name {
 			devices[i].Health = n.Status().Health.Code
-		} else if n.isRevoked(record.Name) {
+		} else if n.overlay.IsRevoked(record.Name) {
 			devices[i].Health, devices[i].IsConnected = HealthRevoked, false
+		} else if n.statements.Set.IsExcluded(record.Name, n.name) {
+			devices[i].Health, devices[i].IsConnected = HealthLeft, false
 		}
 		devices[i].Condition = DeriveCondition(devices[i], now)
 	}

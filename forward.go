@@ -70,14 +70,23 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 	if f.destination, err = f.source.Dataset(f.options.To); err != nil {
 		return err
 	}
+	if err := f.commit(ctx); err != nil {
+		return err
+	}
 	// The feed starts before the copy, so that no edit falls between them.
 	changes, err := f.source.Changes(ctx, ChangeOptions{Since: CursorNow, Prefix: f.options.Prefix, Follow: f.options.Follow, Gaps: true, Raw: true})
 	if err != nil {
 		return err
 	}
 	for startAfter := ""; !f.progress.IsCopied; {
-		keys, err := f.listKeys(ctx, startAfter)
+		keys, err := f.listKeys(ctx, f.source, startAfter)
+		var copiedKeys []string
 		if err == nil {
+			copiedKeys, err = f.listKeys(ctx, f.destination, startAfter) // The source may have purged one.
+		}
+		if err == nil {
+			keys = slices.Compact(slices.Sorted(slices.Values(append(keys, copiedKeys...))))
+			keys = keys[:min(len(keys), forwardBatchKeys)]
 			err = f.forwardKeys(ctx, keys, len(keys) < forwardBatchKeys)
 		}
 		if err != nil {
@@ -105,9 +114,9 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 }
 
 // listKeys returns up to forwardBatchKeys keys after startAfter, also those that have only tombstones.
-func (f *forwarder) listKeys(ctx context.Context, startAfter string) (keys []string, err error) {
-	err = f.source.useData(ctx, func() (err error) {
-		scanner, err := f.source.store.NewScanner([]byte(f.options.Prefix), []byte(startAfter))
+func (f *forwarder) listKeys(ctx context.Context, n *Node, startAfter string) (keys []string, err error) {
+	err = n.useData(ctx, func() (err error) {
+		scanner, err := n.store.NewScanner([]byte(f.options.Prefix), []byte(startAfter))
 		if err != nil {
 			return err
 		}
@@ -147,16 +156,17 @@ func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isCopied boo
 
 // addKey adds the operations that give the destination the source's live versions of key.
 func (f *forwarder) addKey(ctx context.Context, key string) error {
-	var present []store.Entry
-	if err := f.destination.useVersions(ctx, key, func(live []store.Entry) error {
+	var present, forwarded []store.Entry
+	if err := f.destination.useVersions(ctx, key, func(live []store.Entry) (err error) {
 		present = live
-		return nil
+		forwarded, err = f.destination.store.SelectForeign([]byte(key), live)
+		return err
 	}); err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	var copies []*block.Block
 	err := f.source.useVersions(ctx, key, func(live []store.Entry) error {
-		stale, err := f.listSuperseded([]byte(key), live, present)
+		stale, err := f.listSuperseded([]byte(key), live, present, forwarded)
 		for copies = nil; len(live) > 0 && err == nil; live = live[1:] {
 			entry := live[0]
 			// Which version has superseded which is unknown, so each names all that are older.
@@ -174,8 +184,9 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 		return err
 	})
 	if errors.Is(err, ErrNotFound) {
-		return nil // It has been purged.
-	} else if err == nil {
+		copies, err = f.copyPurgedTombstone(ctx, key, forwarded)
+	}
+	if err == nil {
 		for _, copied := range copies {
 			f.addCarrier(copied)
 		}
@@ -183,9 +194,48 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 	return err
 }
 
+// copyPurgedTombstone returns the carrier, if any, of a deletion that the source has purged before a forwarder saw it.
+func (f *forwarder) copyPurgedTombstone(ctx context.Context, key string, forwarded []store.Entry) ([]*block.Block, error) {
+	if !slices.ContainsFunc(forwarded, func(entry store.Entry) bool { return !entry.Deleted }) {
+		return nil, nil
+	}
+	for last, err := range f.source.History(ctx, key, VersionOptions{Limit: 1}) {
+		if errors.Is(err, ErrNotFound) {
+			break
+		} else if err != nil || !last.Deleted { // The feed has a write that has arrived meanwhile.
+			return nil, err
+		}
+		version, err := block.ParseVersion(string(last.Version))
+		var stale []block.Version
+		if err == nil {
+			err = f.source.useData(ctx, func() (err error) {
+				stale, err = f.listSuperseded([]byte(key), []store.Entry{{Version: version}}, forwarded, forwarded)
+				return err
+			})
+		}
+		return []*block.Block{{
+			Time: version.Time, Author: []byte(last.Author), Origin: &block.Origin{HashPrefix: version.HashPrefix},
+			Operations: []block.Operation{{Key: []byte(key), Deleted: true, Supersedes: stale}},
+		}}, err
+	}
+	return nil, f.source.useData(ctx, f.source.requireHistory)
+}
+
+// requireHistory fails unless n stores every block that it has merged. The caller is within useStore.
+func (n *Node) requireHistory() error {
+	switch {
+	case n.store.View().CountUnstored() == 0:
+		return nil
+	case n.replica.IsFillingHoles():
+		return fmt.Errorf("%w: it is still fetching the history of dataset %q", ErrNotReady, n.name)
+	}
+	return fmt.Errorf("%w: device %q lacks history of dataset %q, and could revive overwritten values; forward on a relay that has all of it",
+		ErrInvalid, n.credentials.Name, n.name)
+}
+
 // listSuperseded returns, in ascending order, those of the destination's versions present that the source has had, and has superseded by one of live.
-// A version that the source no longer recognizes stays in the destination as a conflict.
-func (f *forwarder) listSuperseded(key []byte, live, present []store.Entry) (superseded []block.Version, err error) {
+// It fails if the source may have forgotten one of forwarded, those of present that are copies.
+func (f *forwarder) listSuperseded(key []byte, live, present, forwarded []store.Entry) (superseded []block.Version, err error) {
 	source := f.source.store
 	for _, entry := range slices.Backward(present) {
 		version := entry.Version
@@ -196,6 +246,9 @@ func (f *forwarder) listSuperseded(key []byte, live, present []store.Entry) (sup
 		isSuperseded, err := source.IsSuperseded(key, version, block.Dot{})
 		if err == nil && !isSuperseded {
 			isSuperseded, err = isStoredAndSuperseded(source, key, version)
+		}
+		if err == nil && !isSuperseded && containsVersion(forwarded, version) {
+			err = f.source.requireHistory()
 		}
 		if err != nil {
 			return nil, err
@@ -255,8 +308,8 @@ func (f *forwarder) commit(ctx context.Context) error {
 	f.carrierBytes = 0
 	return f.destination.useData(ctx, func() error {
 		// Only its history tells a version that was forwarded and overwritten long ago from a late edit.
-		if f.destination.store.View().CountUnstored() > 0 && f.destination.replica.IsFillingHoles() {
-			return fmt.Errorf("%w: it is still fetching the history of dataset %q", ErrNotReady, f.options.To)
+		if err := f.destination.requireHistory(); err != nil {
+			return err
 		}
 		return f.destination.useWriteAccess(func() error {
 			addedCount, err := f.destination.store.CarryForeign(carriers)

@@ -1205,14 +1205,14 @@ components:
         last_contact: {type: string, format: date-time}
         lag_blocks: {type: integer, description: Keeps growing while the device is disconnected.}
         unreplicated_blocks: {type: integer, description: The writes whose only copy was on the device at last_contact.}
-        health: {type: string, description: A health code.}
+        health: {type: string, description: "A health code, or `left` for a device whose access to the dataset has ended."}
         is_blocked: {type: boolean, description: "The device has refused data calls for 30 s, and needs an operator."}
         awaited_count: {type: integer, description: How many devices a wiped or restored device waits for. Omitted if 0.}
         awaited_devices: {type: array, items: {type: string}, description: The first three of them. Omitted if empty.}
         needs_upgrade: {type: boolean, description: The device last connected with a protocol that this relay refuses.}
         condition:
           type: string
-          enum: [relay_offline, fault, blocked, needs_upgrade, only_copy, long_silent, far_behind, offline, upload_only, updating, reconnecting, current, revoked]
+          enum: [relay_offline, fault, blocked, needs_upgrade, only_copy, long_silent, far_behind, offline, upload_only, updating, reconnecting, current, left, revoked]
     FleetCounts:
       type: object
       required: [current, updating, offline, attention]

@@ -86,3 +86,12 @@ func (v Version) Append(buffer []byte) []byte {
 
 // String returns a text whose bytewise order is that of Compare.
 func (v Version) String() string { return hex.EncodeToString(v.Append(nil)) }
+
+// ParseVersion reverses Version.String.
+func ParseVersion(text string) (Version, error) {
+	encoded, err := hex.DecodeString(text)
+	if err != nil || len(encoded) != VersionBytes {
+		return Version{}, fmt.Errorf("version %.40q is not %d hexadecimal digits", text, 2*VersionBytes)
+	}
+	return Version{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}, nil
+}

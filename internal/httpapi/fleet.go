@@ -151,9 +151,10 @@ func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
 	for i := range devices {
 		device := &devices[i]
 		counts[device.Condition]++
-		relayCount += convertBoolean(device.Role == "relay" && device.Condition != dagkv.ConditionRevoked)
+		isExcluded := device.Condition == dagkv.ConditionRevoked || device.Condition == dagkv.ConditionLeft
+		relayCount += convertBoolean(device.Role == "relay" && !isExcluded)
 		switch {
-		case device.Condition == dagkv.ConditionRevoked || device.Condition == dagkv.ConditionReconnecting:
+		case isExcluded || device.Condition == dagkv.ConditionReconnecting:
 		case device.Condition == dagkv.ConditionUploadOnly:
 		case device.IsConnected:
 			maxLagBlocks = max(maxLagBlocks, device.LagBlocks)

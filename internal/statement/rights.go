@@ -35,7 +35,7 @@ func (s *Set) GetRights(device Device, dataset string) Rights {
 func (s *Set) getRights(device Device, dataset string) (rights Rights) {
 	descriptor := s.descriptors[dataset]
 	switch {
-	case descriptor == nil && dataset == DefaultDataset, descriptor != nil && device.IsRelay && descriptor.HasRelay(device.Name):
+	case descriptor == nil && dataset == DefaultDataset && !s.isDefaultClosed, descriptor != nil && device.IsRelay && descriptor.HasRelay(device.Name):
 		return Rights{Access: AccessWrite}
 	case descriptor == nil:
 		return Rights{}

@@ -35,6 +35,22 @@ type Set struct {
 	summary Summary
 	// descriptors indexes those of log by name.
 	descriptors map[string]*Descriptor
+	// isDefaultClosed is set by CloseDefault.
+	isDefaultClosed bool
+}
+
+// CloseDefault makes the default dataset need a descriptor like any other. A node calls it if an earlier CA had given it one.
+func (s *Set) CloseDefault() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDefaultClosed = true
+}
+
+// IsDefaultClosed reports whether CloseDefault has been called.
+func (s *Set) IsDefaultClosed() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.isDefaultClosed
 }
 
 // Add takes verified statements in one step, and ignores each that is not newer than the one that s has.

@@ -67,6 +67,11 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				if outcome, live, err = s.findCarryOutcome(content, hash, i, pending, committed); err != nil {
 					return err
 				}
+				if outcome == state.OutcomeObsolete && content.IsCarrier() {
+					if err := s.reportForgottenForeign(content, i); err != nil {
+						return err
+					}
+				}
 				// No feed, revert or digest would show that a peer's carrier has replaced the content of a live version.
 				if outcome == state.OutcomeRepeated && content.IsCarrier() && !record.IsLocal && s.hasOtherContent(content, i, live, pending) {
 					outcome = state.OutcomeObsolete

@@ -77,3 +77,32 @@ func (s *Store) selectForeignOperations(carriers []*block.Block) (selected []*bl
 	}
 	return selected, uint64(len(isAdded)), nil
 }
+
+// SelectForeign returns those of entries, the live versions of key, that a carrier has brought. The result is complete if the store has all history.
+func (s *Store) SelectForeign(key []byte, entries []Entry) (carried []Entry, err error) {
+	for _, entry := range entries {
+		_, isCarried, err := s.state.FindCarrierPosition(key, entry.Version)
+		if err != nil {
+			return nil, err
+		}
+		if isCarried && entry.Origin.IsLegacy() {
+			carried = append(carried, entry)
+		}
+	}
+	return carried, nil
+}
+
+// reportForgottenForeign takes an obsolete operation of carrier, as from a second forwarder. Without an origin dot or a name, only the first
+// carrier proves that. A subscriber that has taken a snapshot adds the version again, so it is asked to verify. The caller holds commitMutex.
+func (s *Store) reportForgottenForeign(carrier *block.Block, index int) error {
+	if !carrier.Origin.Dot.IsLegacy() || carrier.Origin.IsAncestor {
+		return nil
+	}
+	isNamed, err := s.isAbsentSuperseded(carrier.Operations[index].Key, carrier.GetVersion(index, nil), block.Dot{})
+	if err == nil && !isNamed {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.irregularCount++
+	}
+	return err
+}

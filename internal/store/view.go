@@ -38,7 +38,7 @@ type View struct {
 	IsRestaging bool
 	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole, or removed versions.
 	SnapshotCount uint64
-	// IrregularCount is the number of commits since Open with a block that does not continue its writer's count.
+	// IrregularCount is the number of commits since Open with a block that does not continue its writer's count, or that repeats a forgotten version.
 	IrregularCount uint64
 	// CorrectionCount is the durable number of state changes that no log position records.
 	CorrectionCount uint64

@@ -15,7 +15,7 @@ import (
 var Conditions = []dagkv.Condition{
 	dagkv.ConditionRelayOffline, dagkv.ConditionFault, dagkv.ConditionBlocked, dagkv.ConditionNeedsUpgrade, dagkv.ConditionOnlyCopy,
 	dagkv.ConditionLongSilent, dagkv.ConditionFarBehind, dagkv.ConditionOffline, dagkv.ConditionUploadOnly, dagkv.ConditionUpdating,
-	dagkv.ConditionReconnecting, dagkv.ConditionCurrent, dagkv.ConditionRevoked,
+	dagkv.ConditionReconnecting, dagkv.ConditionCurrent, dagkv.ConditionLeft, dagkv.ConditionRevoked,
 }
 
 // Device is a row of the device table with its assessment.
@@ -43,6 +43,7 @@ var descriptions = map[dagkv.Condition]struct {
 	dagkv.ConditionUpdating:     {dagkv.SeverityInfo, "Updating", ""},
 	dagkv.ConditionReconnecting: {dagkv.SeverityInfo, "Reconnecting", ""},
 	dagkv.ConditionCurrent:      {dagkv.SeverityOK, "Up to date", ""},
+	dagkv.ConditionLeft:         {dagkv.SeverityOK, "Has left", ""},
 	dagkv.ConditionRevoked:      {dagkv.SeverityOK, "Revoked", ""},
 }
 

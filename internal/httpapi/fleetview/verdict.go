@@ -41,7 +41,7 @@ func DeriveVerdict(devices []Device) Verdict {
 	for i := range devices {
 		device := &devices[i]
 		switch device.Condition {
-		case dagkv.ConditionRevoked:
+		case dagkv.ConditionLeft, dagkv.ConditionRevoked:
 			continue
 		case dagkv.ConditionCurrent:
 			counts.Current++

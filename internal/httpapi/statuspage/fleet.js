@@ -45,7 +45,7 @@ function renderFleetChart(history) {
 }
 
 /** @param {Device} device @returns {string} */
-const getMarkerSeverity = (device) => (["offline", "upload_only", "revoked"].includes(device.condition) ? "inactive" : device.severity);
+const getMarkerSeverity = (device) => (["offline", "upload_only", "left", "revoked"].includes(device.condition) ? "inactive" : device.severity);
 
 /** @param {Device} device @returns {string} */
 function formatLastContact(device) {

@@ -60,7 +60,7 @@ type Store struct {
 	savedCount atomic.Int64
 }
 
-// Open loads the statements. It ignores those of another CA. If its descriptors are destroyed, a relay fails, since it would
+// Open loads the statements. Those of another CA give no rights, but keep the default dataset closed. If its descriptors are destroyed, a relay fails, since it would
 // send the default dataset to any device. A tablet continues as after the loss of its disk: it has no operator, and may have writes to upload.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config}
@@ -108,14 +108,27 @@ func (s *Store) loadShard(shard int) error {
 		s.config.Logger.Error("saved grants are damaged, and are lost until a peer resends them", "files", paths)
 	}
 	reader := codec.NewReader(s.files[shard].Get())
-	for isOwnFleet := string(reader.Bytes()) == s.config.Credentials.FleetID(); isOwnFleet && reader.Len() > 0; {
-		saved, err := statement.Parse(reader.Bytes())
+	for isOwnFleet := string(reader.Bytes()) == s.config.Credentials.FleetID(); reader.Len() > 0 && reader.Err() == nil; {
+		raw := reader.Bytes()
+		if len(raw) == 0 {
+			s.Set.CloseDefault()
+			continue
+		}
+		saved, err := statement.Parse(raw)
 		if err != nil {
 			return fmt.Errorf("decode the control file %q: %w", getRecordName(shard), err)
 		}
-		s.Set.Add(saved)
+		if isOwnFleet {
+			s.Set.Add(saved)
+		} else if describesDefault(saved) {
+			s.Set.CloseDefault()
+		}
 	}
-	return nil
+	return reader.Err()
+}
+
+func describesDefault(s *statement.Statement) bool {
+	return s.Key == statement.DescriptorKey(statement.DefaultDataset)
 }
 
 func (s *Store) loadBackup() error {
@@ -133,6 +146,9 @@ func (s *Store) loadBackup() error {
 	}
 	if err := s.Add(statements); err != nil {
 		s.config.Logger.Warn("ignoring restored statements", "file", path, "error", err)
+		if slices.ContainsFunc(statements, describesDefault) {
+			s.Set.CloseDefault() // The file stays, so each start does this.
+		}
 	} else if s.Save() == nil {
 		_ = s.config.FS.Remove(path) // The next start would read it again.
 	}
@@ -181,6 +197,9 @@ func (s *Store) IsSaved() bool { return int(s.savedCount.Load()) == s.Set.CountC
 
 func (s *Store) saveShard(shard int) error {
 	content := codec.AppendBytes(nil, []byte(s.config.Credentials.FleetID()))
+	if shard == 0 && s.Set.IsDefaultClosed() {
+		content = codec.AppendBytes(content, nil) // An empty statement stands for the descriptor of an earlier CA.
+	}
 	for bucket := range statement.BucketCount {
 		if shard != 0 && 1+bucket%(shardCount-1) != shard {
 			continue
