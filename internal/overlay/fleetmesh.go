@@ -19,7 +19,7 @@ const (
 	fleetSilenceTimeout    = 7 * fleetKeepaliveInterval / 2
 )
 
-// fleetMesh joins the nodes that have no dataset in common. It dials nothing while the node has no statement.
+// fleetMesh joins the nodes that have no dataset in common. It dials nothing while the node has never had a statement.
 //
 // A relay connects to its seeds, and to a few of the relays that descriptors name. A tablet connects to its seeds
 // only while none of its datasets has a relay. Overlay.mutex guards the fields.
@@ -91,6 +91,10 @@ func (f *fleetMesh) updateRelaySeeds() {
 
 func (f *fleetMesh) updateSeeds(now time.Time) {
 	o := f.overlay
+	if o.enforcedCount == 0 && o.config.Statements.Set.IsDefaultClosed() { // No dataset connects after a change of CA.
+		f.setSeeds(o.config.Seeds)
+		return
+	}
 	if o.isRelay() || o.enforcedCount == 0 {
 		f.setSeeds(f.relaySeeds)
 		return
