@@ -102,6 +102,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking the promises from outside](checker.md)
 - [API tokens, and the lookup of a record](tokens-and-lookup.md)
 - [Forwarding between datasets, and the feed of all datasets](forward-and-feed.md)
+- [An independent test of datasets](testing-datasets.md)
 - [Auditing the promises](audit.md)
 - [Faults found by use and by reading](review.md)
 - [Changes to checkers and fault tests](test-changes.md)

@@ -34,7 +34,9 @@ const (
 // which shares its encoding with the server and would hide a mistake in that.
 type apiClient struct {
 	address, token string
-	transport      *http.Transport
+	// dataset is empty for the default one.
+	dataset   string
+	transport *http.Transport
 }
 
 func newAPIClient(config nodeprocess.Config) *apiClient {
@@ -57,6 +59,11 @@ func getStatusCode(err error) int {
 	return 0
 }
 
+// hasErrorCode reports whether err is a response, or the last line of one, with the error code.
+func hasErrorCode(err error, code string) bool {
+	return getStatusCode(err) != 0 && strings.Contains(err.Error(), `"`+code+`"`)
+}
+
 // classifyWrite says whether a write that returned err can have been saved.
 func classifyWrite(err error) record.Outcome {
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
@@ -73,6 +80,9 @@ func classifyWrite(err error) record.Outcome {
 
 // sendRequest passes a 200 response to consume.
 func (c *apiClient) sendRequest(ctx context.Context, method, path string, header http.Header, body io.Reader, consume func(*http.Response) error) error {
+	if c.dataset != "" {
+		path = "/v1/datasets/" + c.dataset + strings.TrimPrefix(path, "/v1")
+	}
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, body)
 	if err != nil {
 		return err
@@ -183,7 +193,7 @@ func (c *apiClient) get(ctx context.Context, key, afterBlock string) (record.Ent
 		entry.Version, entry.WriteID = strings.Trim(response.Header.Get("ETag"), `"`), record.DecodeWriteID(key, value)
 		return err
 	})
-	if failure, ok := errors.AsType[*statusError](err); ok && failure.statusCode == http.StatusNotFound {
+	if failure, ok := errors.AsType[*statusError](err); ok && failure.statusCode == http.StatusNotFound && !hasErrorCode(err, codeUnknownDataset) {
 		return record.Entry{Key: key, Version: strings.Trim(failure.etag, `"`)}, nil
 	}
 	return entry, err

@@ -94,7 +94,7 @@ func (n *node) recordRebuild(status statusResponse) (isRecorded bool) {
 		n.runner.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: "damaged index", Start: record.Now()})
 	}
 	n.rebuildCount = status.Counters.IndexRebuilds
-	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Name: record.DiskRebuilt})
+	n.appendEvent(record.Event{Kind: record.KindDisk, Name: record.DiskRebuilt})
 	return true
 }
 

@@ -27,7 +27,7 @@ func (l *load) sendEdit(ctx context.Context, n *node) {
 			}
 			// These reads may wait, and must not delay the start of the convergence time.
 			for _, edit := range []savedWrite{saved, l.addAndChooseEdit(saved)} {
-				reader := l.runner.nodes[l.chooseIndex(len(l.runner.nodes))]
+				reader := l.runner.nodes[l.chooseIndex(len(l.runner.nodes))].getReplica(edit.dataset)
 				l.runner.observers.Go(func() { _, _ = reader.getAfter(ctx, edit) })
 			}
 		})
@@ -56,7 +56,7 @@ func (l *load) readAfterOldestEdit(ctx context.Context) {
 	if len(edits) == 0 {
 		return
 	}
-	forEachNode(l.runner.nodes, func(n *node) {
+	forEachNode(listHolders(l.runner.nodes, edits[0].dataset), func(n *node) {
 		l.runner.recordFailure(ctx, n.Name, waitUntil(ctx, convergenceWaitTimeout, "a read with ?after= of write "+edits[0].id+" succeeds", func() bool {
 			_, err := n.getAfter(ctx, edits[0])
 			return err == nil

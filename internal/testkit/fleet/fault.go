@@ -148,17 +148,28 @@ func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace fun
 	}
 	lock.Lock()
 	defer lock.Unlock()
+	if n.Group.Listen {
+		// A node that leaves erases its copy once one relay has another.
+		if err := waitUntilLeft(ctx, listReplicas(n.runner.nodes)); err != nil {
+			return err
+		}
+	}
 	n.writeGate.Lock()
 	defer n.writeGate.Unlock()
-	if err := n.waitUntilReplicated(ctx); err != nil {
-		return err
+	for _, replica := range n.replicas {
+		if err := replica.waitUntilReplicated(ctx); err != nil {
+			return err
+		}
 	}
 	n.recordState(ctx)
 	n.kill()
 	n.sampleMutex.Lock()
 	defer n.sampleMutex.Unlock()
-	n.isNewDisk, n.lastSample = true, record.Status{}
-	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Count: mergedBlocks})
+	n.isNewDisk = true
+	for _, replica := range n.replicas {
+		replica.appendEvent(record.Event{Kind: record.KindDisk, Count: mergedBlocks})
+		replica.lastSample, mergedBlocks = record.Status{}, 0 // That is a lower bound for the other datasets.
+	}
 	return errors.Join(n.runner.recorder.Flush(), replace())
 }
 
@@ -166,6 +177,9 @@ func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace fun
 // If either reports a copy too early, the loss of the disk then loses an acknowledged write.
 // An earlier confirmation may be from a disk that is gone, so it waits for a new write, which descends from all that n has merged.
 func (n *node) waitUntilReplicated(ctx context.Context) error {
+	if !n.access.isGranted.Load() {
+		return waitUntilLeft(ctx, []*node{n})
+	}
 	l := n.runner.load
 	options := writeOptions{waitForRelay: n.hasEdits.Load() && n.Group.Role == "tablet" && n.Number%2 == 0}
 	if last, _ := l.sendWriteLocked(ctx, n, l.generateTrace(), options); last.isOnRelay {

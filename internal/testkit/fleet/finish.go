@@ -55,12 +55,25 @@ func (r *runner) finishRun(ctx context.Context) {
 	}
 	oldReads.Wait()
 	r.beginPhase(ctx, "final scans")
-	r.recordFinalStates(ctx)
+	for _, dataset := range append([]string{""}, r.Scenario.ListDatasetNames()...) {
+		r.recordFinalStates(ctx, listHolders(r.nodes, dataset))
+	}
 	forEachNode(r.nodes, func(n *node) { r.recordFailure(ctx, n.Name, n.stop()) })
 }
 
-// pollHeads samples nodes, and reports whether all are ready with equal heads.
+// pollHeads samples nodes, and reports whether they hold just the granted datasets, and are ready with equal heads in each.
 func pollHeads(ctx context.Context, nodes []*node) bool {
+	if len(nodes) == 0 {
+		return true
+	}
+	isConverged := haveLeft(ctx, listReplicas(nodes))
+	for _, replica := range nodes[0].replicas {
+		isConverged = pollDataset(ctx, listHolders(nodes, replica.dataset)) && isConverged
+	}
+	return isConverged
+}
+
+func pollDataset(ctx context.Context, nodes []*node) bool {
 	digests := make([]string, len(nodes))
 	var polls errgroup.Group
 	polls.SetLimit(runtime.GOMAXPROCS(0) * 4)
@@ -81,8 +94,7 @@ func (r *runner) waitUntilConverged(ctx context.Context, nodes []*node, timeout 
 }
 
 // recordFinalStates scans all keys on a sample of each group, and the audit keys on the other nodes.
-func (r *runner) recordFinalStates(ctx context.Context) {
-	nodes := slices.Clone(r.nodes)
+func (r *runner) recordFinalStates(ctx context.Context, nodes []*node) {
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.Number, b.Number) })
 	var recordedDigests sync.Map
 	var scans errgroup.Group
@@ -102,8 +114,8 @@ func (r *runner) recordFinalStates(ctx context.Context) {
 			if _, event.Final.Repeated = recordedDigests.LoadOrStore(prefix+event.Final.Digest, true); event.Final.Repeated {
 				event.Entries, event.Final.Conflicts = nil, nil
 			}
-			r.recorder.Append(event)
-			if r.Scenario.Verify {
+			n.appendEvent(event)
+			if r.Scenario.Verify && n.dataset == "" { // That covers all datasets.
 				r.recordFailure(ctx, n.Name, n.api.verify(ctx))
 			}
 			_, _ = n.sampleStatus(ctx, true) // The checks of the counters need a last sample with no transfer in progress.

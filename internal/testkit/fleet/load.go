@@ -38,7 +38,7 @@ type operation struct {
 // savedWrite is an acknowledged write, with its write ID and its first key.
 type savedWrite struct {
 	writeResponse
-	id, key string
+	id, key, dataset string
 }
 
 // loadRates are per second. Traces count towards writes, and edits and deletes do not.
@@ -93,11 +93,11 @@ func (r *runner) countLoadKeys() int {
 	return defaultKeyCount
 }
 
-func (r *runner) isSeeded(key string) bool {
-	return r.Scenario.DatasetKeys > 0 && strings.HasPrefix(key, workload.KeyPrefix)
+func (n *node) isSeeded(key string) bool {
+	return n.dataset == "" && n.runner.Scenario.DatasetKeys > 0 && strings.HasPrefix(key, workload.KeyPrefix)
 }
 
-// setRates replaces this machine's load. Reads go to every node.
+// setRates replaces this machine's load. Reads go to every node, and all requests to every dataset, whether granted or not.
 func (l *load) setRates(ctx context.Context, writers []*node, rates loadRates) {
 	l.controlMutex.Lock()
 	defer l.controlMutex.Unlock()
@@ -109,14 +109,14 @@ func (l *load) setRates(ctx context.Context, writers []*node, rates loadRates) {
 		n.hasLoad.Store(rates.writes > 0 && slices.Contains(writers, n))
 		n.hasEdits.Store(rates.edits > 0 && slices.Contains(writers, n))
 	}
-	rates.traces = min(rates.traces, rates.writes/2)
+	writers, rates.traces = listReplicas(writers), min(rates.traces, rates.writes/2)
 	l.startArrivals(arrivalContext, writers, rates.writes-rates.traces, func(n *node) {
 		_, _ = l.sendWrite(ctx, n, l.generateOperations(rates.deletes == 0), writeOptions{}) // The record has the outcome.
 	})
 	l.startArrivals(arrivalContext, writers, rates.traces, func(n *node) { l.sendTrace(ctx, n) })
 	l.startArrivals(arrivalContext, writers, rates.edits, func(n *node) { l.sendEdit(ctx, n) })
 	l.startArrivals(arrivalContext, writers, rates.deletes, func(n *node) { l.createAndDeleteKey(ctx, arrivalContext, n) })
-	l.startArrivals(arrivalContext, l.runner.nodes, rates.reads, func(n *node) {
+	l.startArrivals(arrivalContext, listReplicas(l.runner.nodes), rates.reads, func(n *node) {
 		if key := l.chooseReadKey(); key != "" {
 			_, _ = n.get(ctx, key)
 		} else {
@@ -230,16 +230,16 @@ func (l *load) sendWrite(ctx context.Context, n *node, operations []operation, o
 // sendWriteLocked requires that the caller holds n.writeGate.
 func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operation, options writeOptions) (savedWrite, error) {
 	recorder := l.runner.recorder
-	event := record.Event{Kind: record.KindWrite, Node: n.Name, Name: l.generateWriteID(), Version: options.ifVersion}
+	event := record.Event{Kind: record.KindWrite, Name: l.generateWriteID(), Version: options.ifVersion}
 	request := make([]wireRecord, len(operations))
 	for index, op := range operations {
 		request[index] = wireRecord{Key: op.key, Delete: true}
 		if op.document != nil {
 			request[index] = newPut(op.key, record.EncodeValue(op.key, event.Name, op.document))
 		}
-		event.Operations = append(event.Operations, record.Operation{Key: op.key, Delete: op.document == nil, Seeded: l.runner.isSeeded(op.key)})
+		event.Operations = append(event.Operations, record.Operation{Key: op.key, Delete: op.document == nil, Seeded: n.isSeeded(op.key)})
 	}
-	recorder.Append(event)
+	n.appendEvent(event)
 	if err := recorder.Flush(); err != nil {
 		return savedWrite{}, err
 	}
@@ -247,7 +247,7 @@ func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operat
 	defer cancel()
 	start := record.Now()
 	response, err := n.api.write(ctx, request, options)
-	result := record.Event{Kind: record.KindWriteResult, Node: n.Name, Name: event.Name, Outcome: classifyWrite(err), Version: response.Version}
+	result := record.Event{Kind: record.KindWriteResult, Name: event.Name, Outcome: classifyWrite(err), Version: response.Version}
 	result.Versions = response.Versions
 	result.IsOnRelay = response.isOnRelay && n.Group.Role != "relay"
 	result.IsConditionFailed = options.ifVersion != "" && getStatusCode(err) == http.StatusPreconditionFailed
@@ -256,11 +256,11 @@ func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operat
 	} else {
 		n.lastWrittenKey.Store(&operations[0].key)
 	}
-	recorder.Append(result)
+	n.appendEvent(result)
 	// The last acknowledgements before a power loss are the ones that a missing fsync would lose.
 	_ = recorder.Flush()
 	if !result.IsConditionFailed {
 		n.checkResponse(ctx, start, err)
 	}
-	return savedWrite{response, event.Name, operations[0].key}, err
+	return savedWrite{response, event.Name, operations[0].key, n.dataset}, err
 }

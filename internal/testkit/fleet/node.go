@@ -29,16 +29,16 @@ const (
 
 var errRequestTimeout = fmt.Errorf("no response within %s", requestTimeout)
 
-// node is a node of this machine.
-type node struct {
+// device is a process of this machine, with its disk.
+type device struct {
 	*scenario.Node
 	runner  *runner
 	process *nodeprocess.Node
-	api     *apiClient
-	watcher watcher
+	// replicas has a node for each dataset of the scenario, whether granted or not. The first is the default dataset.
+	replicas []*node
 
-	// isUp is set while the process answers, and isReady once it has served data.
-	isUp, isReady atomic.Bool
+	// isUp is set while the process answers.
+	isUp atomic.Bool
 	// hasLoad is set while the load writes to the node, and hasEdits while it sends edits.
 	hasLoad, hasEdits atomic.Bool
 	// isDamaged is set once the harness has corrupted a file of the node.
@@ -47,24 +47,38 @@ type node struct {
 	resumeTime atomic.Int64
 	// expectedExit is the process that the harness last ended.
 	expectedExit atomic.Pointer[nodeprocess.Process]
-	// serving is nil until the process has served data.
-	serving atomic.Pointer[servingProcess]
 	// withheld is set again after each restart.
 	withheld atomic.Pointer[faultsRequest]
-	// lastWrittenKey is read back after each restart.
-	lastWrittenKey atomic.Pointer[string]
 	// writeGate is held shared by each write, and exclusively while the disk is replaced.
 	writeGate sync.RWMutex
-	// backupBlocks is a lower bound on the merged blocks in the backup.
-	backupBlocks uint64
 
 	// sampleMutex keeps a status sample from being attributed to the next process or disk.
 	sampleMutex  sync.Mutex
 	processStart record.Time
 	// isNewDisk is set until the first start on a data directory.
-	isNewDisk  bool
-	lastSample record.Status
-	// rebuildCount is the running process's index_rebuilds.
+	isNewDisk bool
+}
+
+// node is one dataset of a device. Faults and steps take that of the default dataset.
+type node struct {
+	*device
+	// dataset is empty for the default one.
+	dataset string
+	api     *apiClient
+	watcher watcher
+	access  accessState
+
+	// isReady is set once the process has served data.
+	isReady atomic.Bool
+	// serving is nil until the process has served data.
+	serving atomic.Pointer[servingProcess]
+	// lastWrittenKey is read back after each restart.
+	lastWrittenKey atomic.Pointer[string]
+	// backupBlocks is a lower bound on the merged blocks in the backup.
+	backupBlocks uint64
+
+	// sampleMutex guards lastSample and rebuildCount, the running process's index_rebuilds.
+	lastSample   record.Status
 	rebuildCount uint64
 }
 
@@ -96,7 +110,19 @@ func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint
 		config.Peers = append(config.Peers, endpoints[peer.Index].AdvertiseAddress)
 	}
 	// NewNode would give a tablet a listener.
-	return &node{Node: description, runner: r, process: &nodeprocess.Node{Config: config}, api: newAPIClient(config), isNewDisk: r.segmentIndex == 0}
+	d := &device{Node: description, runner: r, process: &nodeprocess.Node{Config: config}, isNewDisk: r.segmentIndex == 0}
+	for _, dataset := range append([]string{""}, r.Scenario.ListDatasetNames()...) {
+		replica := &node{device: d, dataset: dataset, api: newAPIClient(config)}
+		replica.api.dataset, d.replicas = dataset, append(d.replicas, replica)
+	}
+	d.replicas[0].access.isGranted.Store(true)
+	return d.replicas[0]
+}
+
+// appendEvent records event for the device and the dataset of n.
+func (n *node) appendEvent(event record.Event) {
+	event.Node, event.Dataset = n.Name, n.dataset
+	n.runner.recorder.Append(event)
 }
 
 // start starts the process and waits until its API answers. Readiness is awaited in the background.
@@ -119,7 +145,10 @@ func (n *node) start(ctx context.Context) error {
 		n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name})
 	}
 	startTime := record.Now()
-	n.processStart, n.isNewDisk, n.rebuildCount = startTime, false, 0
+	n.processStart, n.isNewDisk = startTime, false
+	for _, replica := range n.replicas {
+		replica.rebuildCount = 0
+	}
 	err := n.runner.network.StartProcess(n.Index, func() (int, error) {
 		if err := n.process.Start(); err != nil {
 			return 0, err
@@ -143,7 +172,9 @@ func (n *node) start(ctx context.Context) error {
 		}
 	}
 	n.isUp.Store(true)
-	n.runner.observers.Go(func() { n.readWhenReady(ctx, process, measurement, startTime) })
+	for _, replica := range n.replicas {
+		n.runner.observers.Go(func() { replica.readWhenReady(ctx, process, measurement, startTime) })
+	}
 	return nil
 }
 
@@ -170,7 +201,9 @@ func (n *node) readWhenReady(ctx context.Context, process *nodeprocess.Process, 
 	if !isServed {
 		return
 	}
-	n.runner.recorder.Append(record.Event{Kind: record.KindDuration, Node: n.Name, Name: measurement, Start: startTime})
+	if n.dataset == "" {
+		n.appendEvent(record.Event{Kind: record.KindDuration, Name: measurement, Start: startTime})
+	}
 	n.serving.Store(&servingProcess{process, record.Now()})
 	n.isReady.Store(true)
 	if key := n.lastWrittenKey.Load(); key != nil {
@@ -180,28 +213,31 @@ func (n *node) readWhenReady(ctx context.Context, process *nodeprocess.Process, 
 
 func (n *node) markDown() {
 	n.isUp.Store(false)
-	n.isReady.Store(false)
-	n.serving.Store(nil)
+	for _, replica := range n.replicas {
+		replica.isReady.Store(false)
+		replica.serving.Store(nil)
+		replica.api.transport.CloseIdleConnections()
+	}
 }
 
 func (n *node) kill() {
 	n.expectedExit.Store(n.process.Process())
 	n.process.Kill()
 	n.markDown()
-	n.api.transport.CloseIdleConnections()
 }
 
 func (n *node) stop() error {
 	n.expectedExit.Store(n.process.Process())
 	n.markDown()
-	n.api.transport.CloseIdleConnections()
 	return n.process.Stop()
 }
 
 // recordState records a scan and a status sample before a fault. They are the lower bound for reads after it.
 func (n *node) recordState(ctx context.Context) {
-	_, _ = n.scan(ctx, record.KindScan, record.ContendedPrefix) // A node that is not ready refuses.
-	_, _ = n.sampleStatus(ctx, true)
+	for _, replica := range n.replicas {
+		_, _ = replica.scan(ctx, record.KindScan, record.ContendedPrefix) // A node that is not ready refuses.
+		_, _ = replica.sampleStatus(ctx, true)
+	}
 }
 
 // sampleStatus fetches the status. It is recorded if mustRecord is set, or if the heads, the state,
@@ -210,11 +246,14 @@ func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusRespons
 	if !n.isUp.Load() {
 		return statusResponse{}, errors.New("the node is down")
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
+	requestContext, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	n.sampleMutex.Lock()
 	defer n.sampleMutex.Unlock()
-	status, err := n.api.getStatus(ctx)
+	status, err := n.api.getStatus(requestContext)
+	if hasErrorCode(err, codeUnknownDataset) {
+		n.recordErasure()
+	}
 	if err == nil && n.recordRebuild(status) {
 		mustRecord = true
 	}
@@ -242,7 +281,7 @@ func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusRespons
 		IsRelay: n.Group.Role == "relay", Source: status.findSource(), CPUTime: usage.CPUTime, PeakRSSBytes: uint64(usage.PeakRSSBytes),
 	}
 	n.lastSample = sample
-	n.runner.recorder.Append(record.Event{Kind: record.KindStatus, Node: n.Name, Name: n.runner.getPhase(), Status: &sample})
+	n.appendEvent(record.Event{Kind: record.KindStatus, Name: n.runner.getPhase(), Status: &sample})
 	return status, nil
 }
 
@@ -282,8 +321,8 @@ func (n *node) getAfter(ctx context.Context, w savedWrite) (record.Entry, error)
 	start := record.Now()
 	entry, err := n.api.get(ctx, w.key, w.Block)
 	if err == nil {
-		entry.Seeded = n.runner.isSeeded(w.key)
-		n.runner.recorder.Append(record.Event{Kind: record.KindGet, Node: n.Name, Start: start, Name: w.id, Entries: []record.Entry{entry}})
+		entry.Seeded = n.isSeeded(w.key)
+		n.appendEvent(record.Event{Kind: record.KindGet, Start: start, Name: w.id, Entries: []record.Entry{entry}})
 	}
 	if w.Block == "" || getStatusCode(err) != http.StatusGatewayTimeout {
 		n.checkResponse(ctx, start, err)
@@ -295,10 +334,10 @@ func (n *node) getAfter(ctx context.Context, w savedWrite) (record.Entry, error)
 func (n *node) scan(ctx context.Context, kind record.Kind, prefix string) ([]record.Entry, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
-	event := record.Event{Kind: kind, Node: n.Name, Start: record.Now(), Prefix: prefix}
+	event := record.Event{Kind: kind, Start: record.Now(), Prefix: prefix}
 	err := n.api.listRecords(ctx, "/v1/kv", prefix, func(line wireRecord) { event.Entries = append(event.Entries, line.convertToEntry()) })
 	if err == nil {
-		n.runner.recorder.Append(event)
+		n.appendEvent(event)
 	}
 	n.checkResponse(ctx, event.Start, err)
 	return event.Entries, err
@@ -306,6 +345,9 @@ func (n *node) scan(ctx context.Context, kind record.Kind, prefix string) ([]rec
 
 // checkResponse records an error response, a timeout or a closed connection that no injected fault explains.
 func (n *node) checkResponse(ctx context.Context, start record.Time, err error) {
+	if n.acceptRefusal(start, err) {
+		return
+	}
 	if errors.Is(err, errRequestTimeout) && n.isUp.Load() && record.Now().Sub(record.Time(n.resumeTime.Load())) > requestTimeout {
 		n.runner.recordFailure(context.WithoutCancel(ctx), n.Name, err)
 	}

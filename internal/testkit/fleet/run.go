@@ -81,10 +81,11 @@ type runner struct {
 	// segmentIndex counts the earlier, interrupted runs that this one resumes.
 	segmentIndex int
 	resumeTime   time.Time
-	// observers tracks the goroutines that run until the context of Run ends.
-	observers sync.WaitGroup
-	load      *load
-	faults    faultTable
+	// observers tracks the goroutines that run until runContext ends.
+	runContext context.Context
+	observers  sync.WaitGroup
+	load       *load
+	faults     faultTable
 	// replacementMutex is held while a disk is replaced; see replaceDisk.
 	replacementMutex sync.RWMutex
 
@@ -142,6 +143,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	r.recordRun()
 
 	runContext, cancel := context.WithCancel(ctx)
+	r.runContext = runContext
 	defer func() {
 		cancel()
 		r.load.stop()
@@ -156,6 +158,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	})
 	if err := r.startNodes(runContext, interruptionTime); err != nil {
+		return err
+	}
+	if err := r.createDatasets(runContext); err != nil {
 		return err
 	}
 	r.runSteps(runContext)
@@ -181,6 +186,9 @@ func (r *runner) createNodes() (err error) {
 	}
 	if r.MachineIndex < 0 || r.MachineIndex >= len(r.Machines) || len(r.Machines) > 1 && r.StartTime.IsZero() {
 		return fmt.Errorf("%d machines need a machine index below that number, not %d, and a start time", len(r.Machines), r.MachineIndex)
+	}
+	if len(r.Scenario.Datasets) > 0 && !r.StartTime.IsZero() {
+		return errors.New("a scenario with datasets runs on one machine, without a start time")
 	}
 	formatAddress := func(host string, n *scenario.Node, portOffset int) string {
 		return net.JoinHostPort(host, strconv.Itoa(r.BasePort+portsPerNode*n.Index+portOffset))
@@ -242,7 +250,7 @@ func (r *runner) createDisks() error {
 func (r *runner) recordRun() {
 	run := &record.Run{
 		Scenario: r.Scenario.Name, MachineIndex: r.MachineIndex, MachineCount: len(r.Machines),
-		SeedKeys: r.manifest.KeyCount, SeedBlocks: r.manifest.BlockCount,
+		SeedKeys: r.manifest.KeyCount, SeedBlocks: r.manifest.BlockCount, Datasets: r.Scenario.ListDatasetNames(),
 		HasNoRelay: !slices.ContainsFunc(r.Scenario.Groups, func(group *scenario.Group) bool { return group.Role == "relay" }),
 	}
 	for _, n := range r.nodes {
@@ -252,12 +260,12 @@ func (r *runner) recordRun() {
 	if r.segmentIndex > 0 {
 		return
 	}
-	for _, n := range r.nodes {
-		event := record.Event{Kind: record.KindDisk, Node: n.Name}
-		if !n.Group.EmptyDisk {
+	for _, n := range listReplicas(r.nodes) {
+		event := record.Event{Kind: record.KindDisk}
+		if !n.Group.EmptyDisk && n.dataset == "" {
 			event.Count = r.manifest.BlockCount
 		}
-		r.recorder.Append(event)
+		n.appendEvent(event)
 	}
 	r.recorder.Append(record.Event{Kind: record.KindPhase, Name: r.phase})
 }
@@ -269,8 +277,10 @@ func (r *runner) startNodes(ctx context.Context, interruptionTime record.Time) e
 	starts.SetLimit(runtime.GOMAXPROCS(0))
 	for _, n := range r.nodes {
 		r.network.GetLink(n.Index).Configure(n.Group.Link)
-		r.observers.Go(func() { n.watchChanges(ctx) })
-		r.observers.Go(func() { n.sampleStatusPeriodically(ctx) })
+		for _, replica := range n.replicas {
+			r.observers.Go(func() { replica.watchChanges(ctx) })
+			r.observers.Go(func() { replica.sampleStatusPeriodically(ctx) })
+		}
 		if n.Group.Stopped {
 			r.injectProcessFault(ctx, n, string(scenario.Stop), time.Time{}, func() error { return nil })
 			continue

@@ -150,6 +150,8 @@ func (r *runner) runStepOnNode(ctx context.Context, s stepRun, n *node) error {
 	switch s.Action {
 	case scenario.SetLink:
 		r.network.GetLink(n.Index).Configure(s.Link)
+	case scenario.SetGrant:
+		return n.setGrant(ctx, s.Grant)
 	case scenario.Cut:
 		r.network.GetLink(n.Index).Cut()
 	case scenario.Write:

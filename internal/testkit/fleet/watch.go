@@ -72,14 +72,14 @@ func (n *node) watchChanges(ctx context.Context) {
 			}
 			return err
 		}, func(entry record.Entry, nextCursor string) {
-			n.runner.recorder.Append(record.Event{Kind: record.KindWatch, Node: n.Name, Entries: []record.Entry{entry}})
+			n.appendEvent(record.Event{Kind: record.KindWatch, Entries: []record.Entry{entry}})
 			n.watcher.applyEntries(false, entry)
 			cursor = nextCursor
 		})
 		if getStatusCode(err) == http.StatusGone {
 			cursor = ""
 			_, _ = n.sampleStatus(ctx, true) // The checker looks for the cause in this sample, or else in the next.
-			n.runner.recorder.Append(record.Event{Kind: record.KindWatchExpired, Node: n.Name})
+			n.appendEvent(record.Event{Kind: record.KindWatchExpired})
 		} else if getStatusCode(err) != 0 { // A stream also ends when its cursor expires.
 			n.checkResponse(ctx, start, err)
 		}

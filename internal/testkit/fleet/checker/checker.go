@@ -8,6 +8,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,10 +28,11 @@ const (
 	NoRepeatedWork  Promise = "no block is refetched or remerged"
 	Convergence     Promise = "replicas are identical within 60 s"
 	OptionsHold     Promise = "If-Match, ?after= and ?wait=relay hold"
+	GrantsHold      Promise = "nodes hold and write only what they are granted"
 )
 
 // Promises lists every Promise in the order of the report.
-var Promises = []Promise{RunCompleted, ValuesAuthentic, WritesSurvive, CausallyClosed, MonotonicReads, NoRepeatedWork, Convergence, OptionsHold}
+var Promises = []Promise{RunCompleted, ValuesAuthentic, WritesSurvive, CausallyClosed, MonotonicReads, NoRepeatedWork, Convergence, OptionsHold, GrantsHold}
 
 // ConvergenceTimeout is the promised time from the last write and fault to identical state.
 const ConvergenceTimeout = 60 * time.Second
@@ -61,22 +63,30 @@ type Result struct {
 	ExcusedWriteCount int
 
 	mutex sync.Mutex
+	// dataset is the one that is being checked.
+	dataset string
 }
 
-// Check tests events, which must be ordered by End, against every promise.
+// Check tests events, which must be ordered by End, against every promise in each dataset.
 func Check(events []*record.Event) *Result {
 	result := &Result{Verdicts: map[Promise]*Verdict{}, Copies: map[string]float64{}}
 	for _, promise := range Promises {
 		result.Verdicts[promise] = new(Verdict)
 	}
-	history := buildHistory(events, result)
-	history.checkReplicas()
-	history.checkFinalStates()
-	history.checkRepeatedWork()
-	history.forEachNode(history.checkSnapshots)
-	history.forEachNode(history.checkReadiness)
-	history.forEachNode(history.checkWriteOptions)
-	history.checkConvergence()
+	for _, result.dataset = range listDatasets(events) {
+		history := buildHistory(selectDataset(events, result.dataset), result)
+		history.checkReplicas()
+		history.checkFinalStates()
+		history.checkRepeatedWork()
+		history.forEachNode(history.checkSnapshots)
+		history.forEachNode(history.checkReadiness)
+		history.forEachNode(history.checkWriteOptions)
+		if result.dataset != "" {
+			history.forEachNode(history.checkAccess)
+			history.nodes = slices.DeleteFunc(history.nodes, func(n *node) bool { return n.getFinalGrant() == record.AccessNone })
+		}
+		history.checkConvergence()
+	}
 	return result
 }
 
@@ -100,6 +110,9 @@ func (r *Result) addViolation(promise Promise, format string, arguments ...any) 
 	defer r.mutex.Unlock()
 	verdict := r.Verdicts[promise]
 	verdict.ViolationCount++
+	if r.dataset != "" {
+		format = "dataset " + r.dataset + ": " + format
+	}
 	if len(verdict.Examples) < maxExamples {
 		verdict.Examples = append(verdict.Examples, fmt.Sprintf(format, arguments...))
 	}

@@ -91,6 +91,7 @@ type node struct {
 	expiryIndexes  []int
 	offlinePeriods []*record.Event
 	final          *record.Event
+	accessEvents   []*record.Event
 	known          *knownWrites
 	unlinkedSteps  []step
 	// replacements lists the new disks that have excused writes.
@@ -196,6 +197,8 @@ func (h *history) addEvent(event *record.Event) {
 		}
 	case record.KindFinal:
 		n.final = event
+	case record.KindGrant, record.KindRefusal:
+		n.accessEvents = append(n.accessEvents, event)
 	case record.KindFaultsEnded:
 		h.faultsEndTime = event.End
 	case record.KindFailure:

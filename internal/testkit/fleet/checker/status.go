@@ -98,7 +98,7 @@ func (h *history) checkCounters(n *node, disks []*diskCounters) {
 	}
 	distinctCount := max(1, receivedCount-min(receivedCount, duplicateCount))
 	copies := float64(receivedCount) / float64(distinctCount)
-	h.result.Copies[n.Name] = copies
+	h.result.Copies[n.Name] = max(h.result.Copies[n.Name], copies)
 	if float64(distinctCount+duplicateCount) > n.MaxCopies*float64(distinctCount) {
 		h.result.addViolation(NoRepeatedWork, "%s received %d blocks, %d of them again: %.4f copies, limit %g",
 			n.Name, receivedCount, duplicateCount, copies, n.MaxCopies)

@@ -53,6 +53,18 @@ const (
 	KindFailure      Kind = "failure"       // Message: a process exited by itself, or a step failed.
 	KindFaultsEnded  Kind = "faults_ended"  // This machine's writes and faults ended.
 	KindFinal        Kind = "final"         // Prefix, Final, Entries.
+	KindGrant        Kind = "grant"         // Access is about to be granted.
+	KindRefusal      Kind = "refusal"       // The node has refused a request, and so has at most Access.
+)
+
+// Access is what a node may do with a dataset.
+type Access int
+
+// The levels of access, in ascending order.
+const (
+	AccessNone Access = iota
+	AccessRead
+	AccessWrite
 )
 
 // Outcome classifies the response to a write.
@@ -90,6 +102,9 @@ type Event struct {
 	Run            *Run        `json:"run,omitempty"`
 	Status         *Status     `json:"status,omitempty"`
 	Final          *Final      `json:"final,omitempty"`
+	// Dataset is empty for the default dataset, and for an event of the whole process or run.
+	Dataset string `json:"dataset,omitempty"`
+	Access  Access `json:"access,omitempty"`
 	// Side names the nodes on one side of a partition.
 	Side []string `json:"side,omitempty"`
 	// IsOnRelay says that ?wait=relay succeeded on a tablet, and IsConditionFailed that the response was a 412.
@@ -106,6 +121,8 @@ type Run struct {
 	SeedKeys   uint64 `json:"seed_keys"`
 	SeedBlocks uint64 `json:"seed_blocks"`
 	Nodes      []Node `json:"nodes"`
+	// Datasets names those besides the default one.
+	Datasets []string `json:"datasets,omitempty"`
 	// HasNoRelay covers the nodes of all machines.
 	HasNoRelay bool `json:"no_relay,omitempty"`
 }

@@ -110,6 +110,9 @@ func summarizeEvents(events []*record.Event) *summary {
 		case record.KindFault:
 			s.faultsByNode[event.Node] = append(s.faultsByNode[event.Node], event)
 		case record.KindStatus:
+			if event.Dataset != "" {
+				continue // The samples of the default dataset have the usage of the process.
+			}
 			s.samplesByNode[event.Node] = append(s.samplesByNode[event.Node], event)
 			s.relays[event.Node] = event.Status.IsRelay
 		case record.KindRoot:

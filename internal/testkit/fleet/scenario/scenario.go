@@ -38,6 +38,7 @@ type Scenario struct {
 	FullScanCount    int           `yaml:"full_scan_count"`
 	DisableDiscovery bool          `yaml:"disable_discovery"`
 	Verify           bool          `yaml:"verify"`
+	Datasets         []Dataset     `yaml:"datasets"`
 	Groups           []*Group      `yaml:"groups"`
 	Steps            []Step        `yaml:"steps"`
 
@@ -64,6 +65,7 @@ type Group struct {
 	DiskMB    int64                `yaml:"disk_mb"`
 	MaxCopies float64              `yaml:"max_copies"`
 	Machines  []int                `yaml:"machines"`
+	Grant     Grant                `yaml:"grant"`
 	Arguments []string             `yaml:"arguments"`
 }
 
@@ -125,6 +127,9 @@ func Parse(content []byte) (*Scenario, error) {
 		if err := s.assignPeers(group); err != nil {
 			return nil, fmt.Errorf("peers of group %q: %w", group.Name, err)
 		}
+	}
+	if err := s.validateDatasets(); err != nil {
+		return nil, err
 	}
 	for index := range s.Steps {
 		if err := s.validateStep(index); err != nil {

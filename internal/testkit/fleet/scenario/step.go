@@ -34,6 +34,7 @@ const (
 	DamageWrite       Action = "damage_write"
 	FillDisk          Action = "fill_disk"
 	Upgrade           Action = "upgrade"
+	SetGrant          Action = "grant"
 	Recover           Action = "recover"
 	Write             Action = "write"
 	Import            Action = "import"
@@ -74,6 +75,7 @@ type Step struct {
 	DeletesPerSecond float64              `yaml:"deletes_per_second"`
 	CPUPercent       float64              `yaml:"cpu_percent"`
 	Link             network.LinkSettings `yaml:"link"`
+	Grant            Grant                `yaml:"grant"`
 	Blocks           uint64               `yaml:"blocks"`
 	Keys             uint64               `yaml:"keys"`
 	Bytes            uint64               `yaml:"bytes"`
@@ -102,6 +104,8 @@ func (s *Scenario) validateStep(index int) error {
 	switch step.Action {
 	case SetLoad, SetLink, Cut, Kill, Stop, Pause, StallFsync, Offline, Partition, Wipe, Damage, Upgrade, Backup, Recover, Release, WaitConverged:
 		return nil
+	case SetGrant:
+		return s.validateGrant(step.Grant)
 	case Phase:
 		return checkRequirement(step.Name != "", "a name")
 	case Throttle:
