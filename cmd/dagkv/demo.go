@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path"
 	"strings"
 	"sync"
 	"time"
@@ -41,8 +42,9 @@ func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo [--relays N] [--tablets N]",
 		Short: "Run a local fleet with unreliable links and a work-order load",
-		Long: `Run a fleet of local processes in a temporary directory. The tablets' links delay, stall
-and cut, while a work-order load writes to them. A node that is killed stays down until
+		Long: `Run a small company as local processes in a temporary directory. Each depot has its own dataset,
+and all tablets read one catalogue. The links delay, stall and cut, while a work-order load
+writes to the tablets. A node that is killed stays down until
 "dagkv demo start" restarts it. Ctrl-C stops the fleet and removes its data.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -97,27 +99,37 @@ func runDemo(ctx context.Context, output io.Writer, generator *workload.Generato
 }
 
 func (f *demoFleet) printInstructions() {
-	relay, writer, reader := f.nodes[0], f.tablets[0].Config, f.tablets[len(f.tablets)-1].Config
+	relay, writer := f.nodes[0], f.tablets[0]
+	reader := f.tablets[(len(f.tablets)-1)/len(f.depots)*len(f.depots)]
+	var names []string
+	for _, depot := range f.depots {
+		names = append(names, depot.name)
+	}
 	fmt.Fprintf(f.output, `
-Each tablet's links have round trips of 60 to 200 ms, and stall or break every few seconds.
+Each depot has its own dataset: %[8]s. A tablet holds only that of its depot, and reads the catalogue.
+The links have round trips of 60 to 200 ms, and stall or break every few seconds.
 
-Status page of %[1]s: %[2]s
+Status page of the head office, %[1]s: %[2]s
 
 Try these in another terminal:
   alias dagkv='"%[3]s"'
-  dagkv watch --data "%[5]s" --prefix notes/ &
-  dagkv put --data "%[4]s" notes/hello world
-  dagkv get --data "%[5]s" notes/hello
-  dagkv scan --data "%[5]s" --prefix %[6]s --limit 3
-  dagkv conflicts --data "%[5]s" --limit 3
-  dagkv status --data "%[5]s"
+  dagkv datasets --data "%[4]s"
+  dagkv watch --data "%[5]s" --dataset %[9]s --prefix notes/ &
+  dagkv put --data "%[4]s" --dataset %[9]s notes/hello world
+  dagkv scan --data "%[5]s" --dataset %[9]s --prefix %[6]s --limit 3
+  dagkv conflicts --data "%[5]s" --dataset %[9]s --limit 3
+  dagkv get --data "%[4]s" --dataset catalogue parts/valve
   dagkv fleet status --data "%[7]s"
+
+Move a technician to another depot:
+  dagkv fleet grant "%[10]s" --data "%[7]s" --name %[11]s --write %[12]s --read catalogue
 
 Kill any relay or tablet, watch the status page, and restart it with its data:
   dagkv demo kill "%[4]s"
   dagkv demo start "%[4]s"
 
-`, relay.name, relay.client.StatusPageURL(), writer.Binary, writer.DataDirectory, reader.DataDirectory, workload.KeyPrefix, relay.Config.DataDirectory)
+`, relay.name, relay.client.StatusPageURL(), writer.Config.Binary, writer.Config.DataDirectory, reader.Config.DataDirectory, workload.KeyPrefix,
+		relay.Config.DataDirectory, strings.Join(names, ", "), names[0], f.getFleetDirectory(), writer.name, names[len(names)-1])
 }
 
 // runRound writes for duration, and then waits for convergence with the links still unreliable.
@@ -171,13 +183,14 @@ func (f *demoFleet) runLoad(ctx context.Context, duration time.Duration) error {
 // writeWorkOrder writes to a random tablet. After a failure, it skips that tablet until pollNodes finds it ready.
 func (f *demoFleet) writeWorkOrder(ctx context.Context) {
 	tablet := f.tablets[rand.IntN(len(f.tablets))]
-	if !tablet.isServing.Load() {
+	depot := tablet.depot.Load()
+	if !tablet.isServing.Load() || depot == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, demoRequestTimeout)
 	defer cancel()
 	key, value := f.generator.GenerateWrite()
-	if _, err := tablet.client.Put(ctx, key, value); err != nil {
+	if _, err := depot.Put(ctx, workload.KeyPrefix+path.Base(key), value); err != nil {
 		tablet.isServing.Store(false)
 		return
 	}
@@ -197,49 +210,56 @@ func (f *demoFleet) pollNodes(ctx context.Context) error {
 			node.isServing.Store(false)
 			continue
 		}
-		requests.Go(func() {
-			status, err := node.client.Status(requestContext)
-			if err == nil {
-				node.status = status
-			}
-			node.isServing.Store(err == nil && status.State == dagkv.StateReady)
-		})
+		requests.Go(func() { node.pollDatasets(requestContext) })
 	}
 	requests.Wait()
 	return ctx.Err()
 }
 
-// hasConverged reports whether all nodes that are not down serve the same heads.
+// hasConverged reports whether all nodes that are not down serve the same heads in each of their datasets.
 func (f *demoFleet) hasConverged() bool {
-	digests := map[string]bool{}
+	digests := map[string]string{}
 	for _, node := range f.nodes {
-		if node.isServing.Load() {
-			digests[node.status.HeadsDigest] = true
-		} else if !node.isDown {
+		if node.isDown {
+			continue
+		} else if !node.isServing.Load() {
 			return false
 		}
+		for _, held := range node.datasets {
+			if digest, isSet := digests[held.Name]; isSet && digest != held.Status.HeadsDigest || held.Access == dagkv.AccessLeaving {
+				return false
+			}
+			digests[held.Name] = held.Status.HeadsDigest
+		}
 	}
-	return len(digests) == 1
+	return len(digests) > 0
 }
 
 func (f *demoFleet) printConvergence(duration time.Duration) {
 	downNames := f.listNames(func(node *demoNode) bool { return node.isDown })
 	if len(downNames) == 0 {
-		fmt.Fprintf(f.output, "Converged: all %d nodes have the same %d writes, %.1f s after the last one.\n\n", len(f.nodes), f.writeCount.Load(), duration.Seconds())
+		fmt.Fprintf(f.output, "Converged: all %d nodes have their share of the %d writes, %.1f s after the last one.\n\n", len(f.nodes), f.writeCount.Load(), duration.Seconds())
 		return
 	}
-	fmt.Fprintf(f.output, "Converged: %d of %d nodes have the same writes, %.1f s after the last one. Down: %s.\n\n",
+	fmt.Fprintf(f.output, "Converged: %d of %d nodes agree on their datasets, %.1f s after the last one. Down: %s.\n\n",
 		len(f.nodes)-len(downNames), len(f.nodes), duration.Seconds(), strings.Join(downNames, ", "))
 }
 
 func (f *demoFleet) printProgress(activity string) {
-	var leadingBlockCount, duplicateCount uint64
+	var duplicateCount, largestLag uint64
+	leadingBlockCounts := map[string]uint64{}
+	for _, node := range f.nodes {
+		for _, held := range node.datasets {
+			leadingBlockCounts[held.Name] = max(leadingBlockCounts[held.Name], held.Status.MergedBlocks)
+			duplicateCount += held.Status.Counters.BlocksDuplicate
+		}
+	}
 	var trailing *demoNode
 	for _, node := range f.nodes {
-		leadingBlockCount = max(leadingBlockCount, node.status.MergedBlocks)
-		duplicateCount += node.status.Counters.BlocksDuplicate
-		if node.isServing.Load() && (trailing == nil || node.status.MergedBlocks < trailing.status.MergedBlocks) {
-			trailing = node
+		for _, held := range node.datasets {
+			if lag := leadingBlockCounts[held.Name] - held.Status.MergedBlocks; node.isServing.Load() && (trailing == nil || lag > largestLag) {
+				trailing, largestLag = node, lag
+			}
 		}
 	}
 	var cutCount int64
@@ -248,7 +268,7 @@ func (f *demoFleet) printProgress(activity string) {
 	}
 	line := fmt.Sprintf("%s  %6d writes  %4d connections cut  %3d duplicate blocks", activity, f.writeCount.Load(), cutCount, duplicateCount)
 	if trailing != nil {
-		line += fmt.Sprintf("  largest lag %3d blocks (%s)", leadingBlockCount-trailing.status.MergedBlocks, trailing.name)
+		line += fmt.Sprintf("  largest lag %3d blocks (%s)", largestLag, trailing.name)
 	}
 	if names := f.listNames(func(node *demoNode) bool { return !node.isServing.Load() }); len(names) > 0 {
 		line += "  not serving: " + strings.Join(names, ", ")

@@ -17,15 +17,14 @@ import (
 	"github.com/norvane/dagkv/internal/workload"
 )
 
-// demoRelaysPerTablet gives each tablet a source and a standby.
-const demoRelaysPerTablet = 2
-
 type demoNode struct {
 	*nodeprocess.Node
 	name   string
 	client *client.Client
-	// status is the last one received. isServing is true if the last request found the node ready.
-	status    dagkv.Status
+	// datasets is the last list received. isServing is true if the last request found all of them ready.
+	datasets []dagkv.DatasetStatus
+	// depot is the dataset that receives a tablet's load, or nil.
+	depot     atomic.Pointer[client.Client]
 	isServing atomic.Bool
 	// isDown is true once superviseNodes has reported the exit of the process.
 	isDown bool
@@ -37,13 +36,14 @@ type demoFleet struct {
 	directory string
 	// nodes holds the relays and then the tablets.
 	nodes, tablets []*demoNode
+	depots         []demoDepot
 	proxies        []*linkproxy.Proxy
 	generator      *workload.Generator
 	writeCount     atomic.Int64
 }
 
 func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) error {
-	fleetDirectory := filepath.Join(f.directory, "fleet")
+	fleetDirectory := f.getFleetDirectory()
 	if err := identity.InitFleet(fleetDirectory); err != nil {
 		return err
 	}
@@ -59,30 +59,30 @@ func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) erro
 		}
 		relayAddresses = append(relayAddresses, relay.Config.ListenAddress)
 	}
-	for index := range tabletCount {
-		var linkAddresses []string
-		for offset := range min(relayCount, demoRelaysPerTablet) {
-			address, err := f.startLink(ctx, relayAddresses[(index+offset)%relayCount])
-			if err != nil {
-				return err
-			}
-			linkAddresses = append(linkAddresses, address)
+	startContext, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	for _, relay := range f.nodes {
+		if err := relay.WaitUntilReady(startContext); err != nil {
+			return err
 		}
-		if _, err := f.startNode(authority, identity.RoleTablet, index+1, linkAddresses); err != nil {
+	}
+	// Most depots have several tablets, so that a write on one can be watched on another.
+	if err := f.createDatasets(ctx, min(relayCount, (tabletCount+1)/2)); err != nil {
+		return err
+	}
+	for index := range tabletCount {
+		if _, err := f.startNode(authority, identity.RoleTablet, index+1, []string{f.getDepot(index).seedAddress}); err != nil {
 			return err
 		}
 	}
 	f.tablets = f.nodes[relayCount:]
-	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
-	defer cancel()
-	for _, node := range f.nodes {
-		if err := node.WaitUntilReady(ctx); err != nil {
-			return err
-		}
-		node.isServing.Store(true)
+	if err := f.grantDatasets(ctx); err != nil {
+		return err
 	}
-	return nil
+	return f.waitUntilGranted(ctx)
 }
+
+func (f *demoFleet) getFleetDirectory() string { return filepath.Join(f.directory, "fleet") }
 
 // startNode enrolls and starts a node. The first one creates the dataset.
 func (f *demoFleet) startNode(authority *identity.Fleet, role identity.Role, number int, peers []string) (*demoNode, error) {

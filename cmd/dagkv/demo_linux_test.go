@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -128,6 +129,9 @@ func TestDemoSurvivesKilledNodes(t *testing.T) {
 		}
 	}
 	_, directory, _ := strings.Cut(waitForLine("Starting"), " in ")
+	for _, text := range []string{"dagkv datasets", "dagkv put", "dagkv scan", "dagkv conflicts", "dagkv get", "dagkv fleet status", "dagkv fleet grant"} {
+		runCommand(waitForLine(text))
+	}
 	killCommand, startCommand := waitForLine("dagkv demo kill"), waitForLine("dagkv demo start")
 	if err := exec.CommandContext(t.Context(), demoBinary, "demo", "kill", filepath.Join(directory, "tablet-9")).Run(); err == nil {
 		t.Error("dagkv demo kill accepted a node that does not exist")
@@ -143,6 +147,8 @@ func TestDemoSurvivesKilledNodes(t *testing.T) {
 	waitForLine("not serving: relay-1, tablet-1")
 	runCommand(startCommand + " && " + relayStartCommand)
 	waitForLine("Converged: all 5 nodes")
+	runCommand(fmt.Sprintf(`dagkv get --data %q --dataset north notes/hello && ! dagkv scan --data %q --dataset north`,
+		filepath.Join(directory, "tablet-3"), filepath.Join(directory, "tablet-1")))
 
 	if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {
 		t.Fatal(err)
