@@ -66,11 +66,12 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 		if record.IsRelay {
 			devices[i].Role = string(identity.RoleRelay)
 		}
-		if record.Name == n.credentials.Name {
+		switch {
+		case record.Name == n.credentials.Name:
 			devices[i].Health = n.Status().Health.Code
-		} else if n.overlay.IsRevoked(record.Name) {
+		case n.overlay.IsRevoked(record.Name):
 			devices[i].Health, devices[i].IsConnected = HealthRevoked, false
-		} else if n.statements.Set.IsExcluded(record.Name, n.name) {
+		case n.statements.Set.IsExcluded(record.Name, n.name):
 			devices[i].Health, devices[i].IsConnected = HealthLeft, false
 		}
 		devices[i].Condition = DeriveCondition(devices[i], now)

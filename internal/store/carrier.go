@@ -67,11 +67,6 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				if outcome, live, err = s.findCarryOutcome(content, hash, i, pending, committed); err != nil {
 					return err
 				}
-				if outcome == state.OutcomeObsolete && content.IsCarrier() {
-					if err := s.reportForgottenForeign(content, i); err != nil {
-						return err
-					}
-				}
 				// No feed, revert or digest would show that a peer's carrier has replaced the content of a live version.
 				if outcome == state.OutcomeRepeated && content.IsCarrier() && !record.IsLocal && s.hasOtherContent(content, i, live, pending) {
 					outcome = state.OutcomeObsolete
@@ -83,6 +78,9 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 			for _, version := range operation.Supersedes {
 				pending[carriedVersion{written.key, version}] = pendingVersion{}
 			}
+		}
+		if err := s.reportForgottenForeign(content, outcomes); err != nil {
+			return err
 		}
 		record.Mutations = outcomes.AppendMutations(record.Mutations, content, merged.First+uint64(index))
 		if content.IsCarrier() && !origins.Covers(content.Origin.Dot) {

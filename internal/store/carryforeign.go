@@ -92,17 +92,24 @@ func (s *Store) SelectForeign(key []byte, entries []Entry) (carried []Entry, err
 	return carried, nil
 }
 
-// reportForgottenForeign takes an obsolete operation of carrier, as from a second forwarder. Without an origin dot or a name, only the first
+// reportForgottenForeign looks for an obsolete operation of a carrier, as from a second forwarder. Without an origin dot or a name, only the first
 // carrier proves that. A subscriber that has taken a snapshot adds the version again, so it is asked to verify. The caller holds commitMutex.
-func (s *Store) reportForgottenForeign(carrier *block.Block, index int) error {
-	if !carrier.Origin.Dot.IsLegacy() || carrier.Origin.IsAncestor {
+func (s *Store) reportForgottenForeign(content *block.Block, outcomes state.CarryOutcomes) error {
+	if !content.IsCarrier() || !content.Origin.Dot.IsLegacy() || content.Origin.IsAncestor {
 		return nil
 	}
-	isNamed, err := s.isAbsentSuperseded(carrier.Operations[index].Key, carrier.GetVersion(index, nil), block.Dot{})
-	if err == nil && !isNamed {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.irregularCount++
+	for i, operation := range content.Operations {
+		if outcomes.Get(i) != state.OutcomeObsolete {
+			continue
+		}
+		if isNamed, err := s.isAbsentSuperseded(operation.Key, content.GetVersion(i, nil), block.Dot{}); err != nil {
+			return err
+		} else if !isNamed {
+			s.mutex.Lock()
+			s.irregularCount++
+			s.mutex.Unlock()
+			break
+		}
 	}
-	return err
+	return nil
 }
