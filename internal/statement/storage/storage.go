@@ -124,7 +124,7 @@ func (s *Store) loadShard(shard int) error {
 			s.Set.CloseDefault()
 		}
 	}
-	return reader.Err()
+	return nil
 }
 
 func describesDefault(s *statement.Statement) bool {
