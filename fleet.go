@@ -1,6 +1,9 @@
 package dagkv
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,8 +14,10 @@ import (
 
 // FleetDevice is what the relays know of one device. Its JSON form is a line of GET /v1/fleet.
 type FleetDevice struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
+	// Dataset is set only in a list of several datasets, which has a row for each that the device has connected to.
+	Dataset string `json:"dataset,omitzero"`
+	Name    string `json:"name"`
+	Role    string `json:"role"`
 	// Version is the device's release of dagkv.
 	Version string `json:"version"`
 	// IsConnected says that the device has a connection to some relay.
@@ -42,8 +47,8 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 	if n.credentials.Role != identity.RoleRelay {
 		return nil, ErrNotRelay
 	}
-	if n.closing.Err() != nil {
-		return nil, ErrClosed
+	if cause := cmp.Or(context.Cause(n.closing), context.Cause(n.getRun().running)); cause != nil && !errors.Is(cause, errRebuilding) {
+		return nil, cause
 	}
 	now := time.Now()
 	records := n.getRun().replica.ListFleet(now)
@@ -61,10 +66,13 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 		if record.IsRelay {
 			devices[i].Role = string(identity.RoleRelay)
 		}
-		if record.Name == n.credentials.Name {
+		switch {
+		case record.Name == n.credentials.Name:
 			devices[i].Health = n.Status().Health.Code
-		} else if n.isRevoked(record.Name) {
+		case n.overlay.IsRevoked(record.Name):
 			devices[i].Health, devices[i].IsConnected = HealthRevoked, false
+		case n.statements.Set.IsExcluded(record.Name, n.name):
+			devices[i].Health, devices[i].IsConnected = HealthLeft, false
 		}
 		devices[i].Condition = DeriveCondition(devices[i], now)
 	}
@@ -96,7 +104,7 @@ func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) readiness.OwnHealth {
 	var lastUnblockedTime time.Time
 	return func(now time.Time) (own readiness.OwnHealth) {
-		if n.startedOverlay.Load() == nil {
+		if !n.hasStatus.Load() {
 			// Status is not available yet, and a short first connection must not erase the loss from the fleet view.
 			if replicaStore.GetLoss().LostCount > 0 {
 				own.Health = string(HealthLostWrites)
@@ -106,6 +114,9 @@ func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) 
 		status := n.Status()
 		health := status.Health
 		own.SetAwaited(status.AwaitedDevices)
+		if mesh := n.mesh.Load(); mesh != nil {
+			mesh.SetAwaited(status.AwaitedDevices)
+		}
 		if !slices.Contains([]HealthCode{HealthCurrent, HealthOffline, HealthReconnecting, HealthSyncOff, HealthNoRelay}, health.Code) {
 			own.Health = string(health.Code)
 		}

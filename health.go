@@ -18,6 +18,7 @@ type HealthCode string
 // first one that applies, so that a root cause hides its consequences.
 const (
 	HealthRevoked       HealthCode = "revoked"
+	HealthLeft          HealthCode = "left" // Only a FleetDevice has it: the device's access to the dataset has ended.
 	HealthStorageError  HealthCode = "storage_error"
 	HealthJoining       HealthCode = "joining"
 	HealthRecovering    HealthCode = "recovering"
@@ -131,6 +132,9 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 	case !download.IsInFlight() || status.MissingBlocks+status.StagedBlocks > 0 && !isAbandoned(status):
 		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d waiting for earlier ones, %d missing",
 			formatCount(status.LagBlocks, "block"), describeBacklog(download), status.StagedBlocks, status.MissingBlocks), ""}
+	case status.UnreplicatedBlocks > 0 && peers.readerCount == peers.connectedCount:
+		return Health{HealthCurrent, SeverityOK, "in sync with " + formatCount(peers.readerCount, "peer") + "; " + describeUnreplicatedBlocks(status) +
+			", since a peer that only reads is no copy", ""}
 	case !upload.IsInFlight():
 		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status) + describeBacklog(upload), ""}
 	}
@@ -165,11 +169,13 @@ var refusalActions = map[Refusal]string{
 	RefusalNotDagkv:        "If this network has a captive portal, sign in. Otherwise check the --peer address, which must be wss://HOST/PATH behind an HTTPS reverse proxy.",
 	RefusalProxy: "Check the proxy's URL and credentials, and that it allows this device to reach the peer's port. " +
 		"If it allows only port 443, use a wss:// peer. If its certificate is refused, check this device's clock and trusted roots.",
+	RefusalGrant:   "Compare the device's grant and the dataset's relays with the fleet directory, and repeat dagkv fleet grant or dagkv fleet dataset.",
 	RefusalDataset: "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory.",
 }
 
 type peerSummary struct {
-	connectedCount uint64
+	// readerCount is the part of connectedCount that may only read.
+	connectedCount, readerCount uint64
 	// lastContact is the latest time at which a peer is known to have been connected.
 	lastContact time.Time
 	// errorSuffix describes one failed connection, for the end of a message.
@@ -188,7 +194,9 @@ func summarizePeers(peers []PeerStatus) peerSummary {
 			action = refusalActions[peer.Refusal]
 		}
 		if peer.Connected {
-			summary.connectedCount++
+			if summary.connectedCount++; peer.ReadOnly {
+				summary.readerCount++
+			}
 		} else if peer.LastError != "" && (summary.errorSuffix == "" || summary.refusalAction == "" && action != "") {
 			summary.errorSuffix, summary.refusalAction = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError), action
 		}

@@ -25,7 +25,7 @@ type replicaRun struct {
 	replica *syncer.Replica
 	// earlierCounters are the totals of the runs before this one.
 	earlierCounters Counters
-	// running ends with the cause ErrClosed or errRebuilding. replaced is closed once the next run has started.
+	// running ends with the cause ErrClosed, ErrUnknownDataset or errRebuilding. replaced is closed once the next run has started.
 	running  context.Context
 	cancel   context.CancelCauseFunc
 	replaced chan struct{}
@@ -47,19 +47,19 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if retentionBytes == 0 && !isRelay {
 		retentionBytes = syncer.DefaultRetentionBytes
 	}
-	if syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
+	if n == n.root && syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
 		n.revocations.ClearPreviouslyRevoked()
 	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
-		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials,
-		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
+		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials, Resources: n.transfers,
+		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, IsUnlistedRelay: n.isUnlistedRelay, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
 		PreviouslyRevoked: n.revocations.ListPreviouslyRevoked(),
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
-		ExpectsInbound:   options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
-		// The operator has accepted the state at Open, not what a later rebuild leaves.
-		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
+		ExpectsInbound:   options.ListenAddress != "" && (isRelay && !n.isUnlistedRelay(n.credentials.Name) || !n.hasSeeds()),
+		// The operator has accepted the state at Open, not what a later rebuild leaves or a later grant brings.
+		ForceReady: options.ForceReady && !n.hasStarted.Load() && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
 		RetentionAge:     max(0, options.RetentionAge),
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
 		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: options.getTombstoneRetention(isRelay),
@@ -77,9 +77,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	defer n.storeGate.Unlock()
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
-	replica.SetUploadOnly(n.syncMode == SyncUploadOnly)
-	replica.SetMetered(n.syncMode == SyncMetered)
-	n.replicaRun = run
+	n.limitReplica(replica)
+	n.replicaRun, n.isStoreClosed = run, false
 	return nil
 }
 
@@ -149,6 +148,9 @@ func (n *Node) waitAcrossRuns(ctx context.Context, wait func(*replicaRun) error)
 		}
 		if err == nil || run.running.Err() == nil {
 			return err
+		}
+		if cause := context.Cause(run.running); errors.Is(cause, ErrUnknownDataset) {
+			return cause
 		}
 		if err := waitForEvent(ctx, n.closing, run.replaced); err != nil {
 			return err

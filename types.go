@@ -347,6 +347,8 @@ type PeerStatus struct {
 	// Direction is "inbound" or "outbound".
 	Direction string `json:"direction"`
 	Connected bool   `json:"connected"`
+	// ReadOnly says that the peer's grant lets it only read, so it never holds a copy for this node.
+	ReadOnly bool `json:"read_only,omitempty"`
 	// Relation is "source" (this node follows it), "subscriber" (it follows this node) or "standby".
 	Relation              string  `json:"relation,omitempty"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`
@@ -377,6 +379,8 @@ const (
 	RefusalPeerCertificate Refusal = "peer_certificate"
 	RefusalProtocol        Refusal = "protocol"
 	RefusalDataset         Refusal = "dataset"
+	// RefusalGrant means that one of the two nodes has no grant for the dataset, or does not hold it.
+	RefusalGrant Refusal = "grant"
 	// RefusalNotDagkv means that another program answers at the address, such as a captive portal.
 	RefusalNotDagkv Refusal = "not_dagkv"
 	// RefusalProxy means that a proxy or a reverse proxy does not allow the connection, or that the proxy is misconfigured.

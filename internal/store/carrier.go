@@ -79,6 +79,9 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				pending[carriedVersion{written.key, version}] = pendingVersion{}
 			}
 		}
+		if err := s.reportForgottenForeign(content, outcomes); err != nil {
+			return err
+		}
 		record.Mutations = outcomes.AppendMutations(record.Mutations, content, merged.First+uint64(index))
 		if content.IsCarrier() && !origins.Covers(content.Origin.Dot) {
 			counted, err := s.FindContextEntry(content.Origin.Dot.Writer)

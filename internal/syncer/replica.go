@@ -36,6 +36,8 @@ type Config struct {
 	Name    string
 	IsRelay bool
 	Store   *store.Store
+	// Resources, if set, are shared with the replicas of other datasets.
+	Resources *transfer.Resources
 	// FS and Directory hold partly received blocks and snapshots.
 	FS        vfs.FS
 	Directory string
@@ -53,6 +55,8 @@ type Config struct {
 	PreviouslyRevoked []string
 	// IsRevoked and GetHealth may be nil. IsRevoked must not block or call the replica.
 	IsRevoked func(name string) bool
+	// IsUnlistedRelay is readiness.Identity.IsUnlisted, under the same rules.
+	IsUnlistedRelay func(name string) bool
 	// GetHealth returns what the relays report for this node. Only Tick calls it.
 	GetHealth func(now time.Time) readiness.OwnHealth
 	// Release is the version of dagkv that they report.
@@ -108,6 +112,8 @@ type Replica struct {
 	abandonedCount    atomic.Uint64
 	// withholdsState is set by SetFaults.
 	withholdsState atomic.Bool
+	// isDownloadPaused is set by SetDownloadsPaused.
+	isDownloadPaused atomic.Bool
 
 	// writers has the *frameWriter of each running Serve as a key.
 	writers sync.Map
@@ -201,7 +207,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		r.logger = slog.New(queuedHandler{r.logs.handler, &r.logs})
 	}
 	r.server = transfer.NewServer(transfer.Config{
-		Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, FS: config.FS, SegmentDirectory: config.SegmentDirectory,
+		Store: r.store, IsRelay: config.IsRelay, Resources: config.Resources, Synchronous: config.Synchronous, FS: config.FS, SegmentDirectory: config.SegmentDirectory,
 		DictionaryEditBytes: config.DictionaryEditBytes, SegmentBlocks: config.SegmentBlocks, UsesAllEdits: config.UsesAllEdits, Logger: r.logger,
 	})
 	var err error
@@ -348,7 +354,7 @@ func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && !r.isDownloading() && !r.fill.isActive &&
 		r.store.View().MissingCount+len(r.gaps.awaited)+len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || r.isUploadOnly)
+			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || !s.mayFetch())
 			// The tree measures the upstream's lag from check to check, by the offers as of the previous one.
 			awaitsOffer := s.fetch.Offer.HasNewBlocks && s.fetch.IsEligible
 			return !isSettled || awaitsOffer || s.delay.isDeferred || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
