@@ -98,6 +98,44 @@ func TestNodesLeaveASlowRelay(t *testing.T) {
 	}
 }
 
+func TestRelaysLeaveASlowRootIfOnlyOneOfThemHasWriters(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, writer := newRelayMesh(network, 4), network.addNode("writer", false)
+	network.connect(writer, relays[1])
+	network.runFor(5 * time.Second)
+	relays[0].isSyncStalled = true
+	for round := 0; !relays[2].hasKey("0/0") || !relays[3].hasKey("0/0"); round++ {
+		if round == 35 {
+			t.Fatal("the first write has not reached the other relays after 3.5 s")
+		}
+		writer.write(fmt.Sprint(round), 8)
+		network.runFor(100 * time.Millisecond)
+	}
+	if relays[2].upstream != nil && relays[2].upstream.peer.Name == relays[0].name {
+		t.Error("the write has arrived, but the relay still follows the slow root")
+	}
+}
+
+func TestOwnWritesDoNotKeepATabletAtASlowRelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 3), network.addNode("tablet", false)
+	for _, relay := range relays[1:] {
+		network.connect(tablet, relay)
+		network.runFor(5 * time.Second)
+	}
+	relays[1].isSyncStalled = true
+	for round := 0; !relays[2].hasKey("own0/0"); round++ {
+		if round == 35 {
+			t.Fatal("the tablet's first write has not reached its standby after 3.5 s")
+		}
+		tablet.write(fmt.Sprint("own", round), 10)
+		relays[0].write(fmt.Sprint(round), 8)
+		network.runFor(100 * time.Millisecond)
+	}
+}
+
 func TestRelaysWithoutWritersDoNotKeepASlowRoot(t *testing.T) {
 	f := newLoadedFleet(t)
 	for index := range 4 {

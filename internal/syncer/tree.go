@@ -151,7 +151,7 @@ func (r *Replica) logUpstream() {
 
 // checkLiveness sends the pings and keepalives that are due, and ends the sessions that have timed out.
 func (r *Replica) checkLiveness(now time.Time) {
-	r.endHistory.addSample(now, r.store.View().BlockCount)
+	r.endHistory.addSample(now, r.countDeliveredBlocks())
 	for _, s := range r.sessions {
 		// The reader may be waiting for this node's store, and then reads nothing.
 		if s.fetch.QueuedFragmentCount.Load() > 0 {

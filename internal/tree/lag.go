@@ -32,6 +32,8 @@ type Delivery struct {
 	OfferAge time.Duration
 	// LeadBlocks is how many more blocks than this node the peer has merged.
 	LeadBlocks int64
+	// HasMostWrites says that LeadBlocks exceeds what this node has merged lately, and that this is too little for a bulk transfer.
+	HasMostWrites bool
 	// IsAnnouncing says that the peer has merged blocks since its previous announcement was due.
 	IsAnnouncing bool
 	// IsSlow says that the peer is seconds behind this node.
@@ -186,7 +188,7 @@ func (t *Tree) listRelaysAhead(now time.Time) (ahead []*Edge) {
 			standbyCount++
 		}
 		// While the root fails, every relay has blocks that the others lack. A tablet gains only from one that has more.
-		hasLead := t.isRelay || e.LeadBlocks > LagMarginBlocks || e.LeadBlocks > 0 && e.OfferAge >= 2*lagTolerance
+		hasLead := t.isRelay || e.hasClearLead()
 		isAhead := hasLead && e.OfferAge >= lagTolerance/2 && t.upstream.IsStreamDrained
 		switch {
 		case isStandby && (isAhead || t.confirmsLag(e)) && e.GetLiveness(now) == LivenessResponsive:
@@ -199,10 +201,16 @@ func (t *Tree) listRelaysAhead(now time.Time) (ahead []*Edge) {
 	}
 	// One standby may itself be the one that sends late. So a relay needs two if it has
 	// them, and more than those whose blocks do arrive. A relay without new blocks abstains.
-	if voteCount += len(ahead); t.isRelay && (voteCount < min(2, standbyCount) || voteCount <= timelyCount) {
+	// If most writes enter at one standby, no second one can be ahead, and the others merge only what the upstream still passes on.
+	hasMostWrites := slices.ContainsFunc(ahead, func(e *Edge) bool { return e.HasMostWrites && e.hasClearLead() })
+	if voteCount += len(ahead); t.isRelay && !hasMostWrites && (voteCount < min(2, standbyCount) || voteCount <= timelyCount) {
 		return nil
 	}
 	return ahead
+}
+
+func (e *Edge) hasClearLead() bool {
+	return e.LeadBlocks > LagMarginBlocks || e.LeadBlocks > 0 && e.OfferAge >= 2*lagTolerance
 }
 
 // countVotes updates outvoted. A relay in it ranks itself behind its neighbours, whatever the clocks say, or it would stay a root.
