@@ -136,7 +136,7 @@ func (r *replica) replace(fileSystem vfs.FS, encoded []byte, spareBytes int) err
 	pageCount := (len(encoded) + spareBytes + fileutil.PageBytes - 1) / fileutil.PageBytes
 	slot := make([]byte, pageCount*fileutil.PageBytes)
 	copy(slot, encoded)
-	err := fileutil.WriteFile(fileSystem, r.path, slices.Repeat(slot, copiesPerReplica))
+	err := fileutil.WriteFileByPage(fileSystem, r.path, slices.Repeat(slot, copiesPerReplica))
 	r.isNameDurable, r.written = err == nil, nil
 	return err
 }

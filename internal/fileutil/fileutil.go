@@ -57,12 +57,26 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 
 // WriteFile replaces the file at path atomically and durably.
 func WriteFile(fs vfs.FS, path string, content []byte) error {
+	return replaceFile(fs, path, content, len(content))
+}
+
+// WriteFileByPage is WriteFile for a file whose pages will be overwritten in place; see WriteByPage.
+func WriteFileByPage(fs vfs.FS, path string, content []byte) error {
+	return replaceFile(fs, path, content, PageBytes)
+}
+
+func replaceFile(fs vfs.FS, path string, content []byte, writeBytes int) error {
 	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	// A vfs.File may modify the slice that it is given.
-	if _, err = file.Write(append([]byte(nil), content...)); err == nil {
+	for isFirst := true; err == nil && (isFirst || len(content) > 0); isFirst = false {
+		size := min(len(content), writeBytes)
+		_, err = file.Write(append([]byte(nil), content[:size]...))
+		content = content[size:]
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

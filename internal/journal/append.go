@@ -45,7 +45,7 @@ func (j *Journal) Reserve(p *pack.Pack, maxSpareBytes int64) error {
 			return err
 		}
 	}
-	if err := j.writers[len(j.writers)-1].allocate(j.reservedBytes + size); err != nil {
+	if err := j.writers[len(j.writers)-1].allocate(j.reservedBytes+size, false); err != nil {
 		if fileutil.IsUnreadable(err) {
 			j.closeWriters() // A new segment avoids a bad sector.
 		}
@@ -56,10 +56,16 @@ func (j *Journal) Reserve(p *pack.Pack, maxSpareBytes int64) error {
 }
 
 // allocate writes zeros up to end in both halves. A frame overwrites them before its fsync, so they never reach the disk.
-func (w *segmentWriter) allocate(end int) error {
+func (w *segmentWriter) allocate(end int, isForSmallFrames bool) (err error) {
 	end = min(alignToPage(end), w.halfBytes)
 	for half := 0; half < 2 && end > w.allocatedBytes; half++ {
-		if _, err := w.file.WriteAt(make([]byte, end-w.allocatedBytes), int64(half*w.halfBytes+w.allocatedBytes)); err != nil {
+		zeros, offset := make([]byte, end-w.allocatedBytes), int64(half*w.halfBytes+w.allocatedBytes)
+		if isForSmallFrames {
+			err = fileutil.WriteByPage(w.file, zeros, offset)
+		} else {
+			_, err = w.file.WriteAt(zeros, offset)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -80,7 +86,7 @@ func (j *Journal) createSegment(halfBytes, frameBytes int) (err error) {
 	}
 	if err == nil {
 		if frameBytes <= maxSmallFrameBytes {
-			err = writer.allocate(writer.halfBytes)
+			err = writer.allocate(writer.halfBytes, true)
 		} else {
 			_, err = writer.file.WriteAt([]byte{0}, int64(2*writer.halfBytes-1))
 		}
