@@ -11,6 +11,10 @@ import (
 // dictionaryLifeBlocks is about an hour at peak load. A new dictionary then costs 0.15 B per write.
 const dictionaryLifeBlocks = 1 << 20
 
+// A pack of minBulkPackBlocks or minBulkPackBytes of edits is part of an import or a catch-up. A dictionary
+// that was trained on those knows neither small packs nor the live authors, which adds about 45 B to each push.
+const minBulkPackBlocks, minBulkPackBytes = 128, 64 << 10
+
 // dictionaryTrainer trains the node's dictionary on the compact packs that are not part of a stored segment.
 type dictionaryTrainer struct {
 	workers sync.WaitGroup
@@ -23,6 +27,9 @@ type dictionaryTrainer struct {
 	samples     []*pack.Edited
 	sampleBytes int
 	sampledEnd  uint64
+	// bulkBytes is the part of sampleBytes from bulk packs. If that was most of the last training, needsLiveSamples starts the next one at once, without them.
+	bulkBytes        int
+	needsLiveSamples bool
 }
 
 func (t *dictionaryTrainer) getDictionary() *pack.Dictionary {
@@ -38,12 +45,21 @@ func (t *dictionaryTrainer) addSample(config *Config, edited *pack.Edited, posit
 	if positions.First < max(t.sampledEnd, t.retrainAt) {
 		return
 	}
-	t.samples, t.sampleBytes, t.sampledEnd = append(t.samples, edited), t.sampleBytes+edited.CountEditBytes(), positions.End
+	size := edited.CountEditBytes()
+	if isBulk := positions.Len() >= minBulkPackBlocks || size >= minBulkPackBytes; isBulk && t.needsLiveSamples {
+		return
+	} else if isBulk {
+		t.bulkBytes += size
+	}
+	t.samples, t.sampleBytes, t.sampledEnd = append(t.samples, edited), t.sampleBytes+size, positions.End
 	if t.sampleBytes < cmp.Or(config.DictionaryEditBytes, pack.DictionaryEditBytes) {
 		return
 	}
 	samples := t.samples
-	t.samples, t.sampleBytes, t.retrainAt = nil, 0, positions.End+dictionaryLifeBlocks
+	if t.needsLiveSamples = t.bulkBytes > t.sampleBytes/2; !t.needsLiveSamples {
+		t.retrainAt = positions.End + dictionaryLifeBlocks
+	}
+	t.samples, t.sampleBytes, t.bulkBytes = nil, 0, 0
 	if config.Synchronous {
 		t.dictionary = cmp.Or(pack.TrainDictionary(samples), t.dictionary)
 		return
