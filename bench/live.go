@@ -22,12 +22,8 @@ import (
 	"github.com/norvane/dagkv/internal/workload"
 )
 
-const (
-	// depotWritesPerSecond is a sixtieth of the fleet's peak.
-	depotWritesPerSecond = peakWritesPerSecond / 60.0
-	// earlierEditCount edits precede the measurement, so that the relays have trained their dictionaries.
-	earlierEditCount = 20_000
-)
+// depotWritesPerSecond is a sixtieth of the fleet's peak.
+const depotWritesPerSecond = peakWritesPerSecond / 60.0
 
 // liveBenchmark measures what live writes cost a tablet that has two relays.
 type liveBenchmark struct {
@@ -37,7 +33,7 @@ type liveBenchmark struct {
 	rate                               float64
 	keyCount, writerCount, repeatCount int
 	seed                               uint64
-	warmUp, duration                   time.Duration
+	training, warmUp, duration         time.Duration
 }
 
 // liveTablet is a measured tablet behind its link.
@@ -76,6 +72,7 @@ func newLiveCommand() *cobra.Command {
 	flags.IntVar(&b.writerCount, "writers", 12, "number of tablets that write")
 	flags.IntVar(&b.repeatCount, "repeats", 1, "runs of each build, in alternation")
 	flags.Uint64Var(&b.seed, "seed", 1, "seed of the workload")
+	flags.DurationVar(&b.training, "training", time.Minute, "time of writes at the peak rate before the warm-up, in which the tablets get their relays' dictionaries")
 	flags.DurationVar(&b.warmUp, "warm-up", 30*time.Second, "time of live writes before the measurement")
 	flags.DurationVar(&b.duration, "duration", 2*time.Minute, "time of the measurement")
 	return command
@@ -105,7 +102,7 @@ func (b *liveBenchmark) run(ctx context.Context, env *environment) error {
 }
 
 func (b *liveBenchmark) measure(ctx context.Context, build *build, settings packetlink.Settings) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, build.env.timeout+b.warmUp+b.duration)
+	ctx, cancel := context.WithTimeout(ctx, build.env.timeout+b.training+b.warmUp+b.duration)
 	defer cancel()
 	nextWrite, stop := iter.Pull(workload.GenerateOrders(b.seed, 1<<40, b.keyCount))
 	defer stop()
@@ -119,11 +116,14 @@ func (b *liveBenchmark) measure(ctx context.Context, build *build, settings pack
 	if err := b.startFleet(ctx, d, f, settings); err != nil {
 		return err
 	}
-	if err := errors.Join(f.importWrites(ctx, b.keyCount+min(earlierEditCount, 3*b.keyCount)), f.verifyState(ctx)); err != nil {
+	if err := errors.Join(f.importWrites(ctx, b.keyCount), f.verifyState(ctx)); err != nil {
 		return err
 	}
 	random := rand.New(rand.NewPCG(b.seed, 0))
-	if _, err := b.writeFor(ctx, f, random, b.warmUp); err != nil {
+	if _, err := f.writeFor(ctx, random, peakWritesPerSecond, b.training); err != nil {
+		return err
+	}
+	if _, err := f.writeFor(ctx, random, b.rate, b.warmUp); err != nil {
 		return err
 	}
 	before := make([]liveCost, len(f.tablets))
@@ -136,7 +136,7 @@ func (b *liveBenchmark) measure(ctx context.Context, build *build, settings pack
 		}
 	}
 	start := time.Now()
-	writeCount, err := b.writeFor(ctx, f, random, b.duration)
+	writeCount, err := f.writeFor(ctx, random, b.rate, b.duration)
 	seconds, writes := time.Since(start).Seconds(), float64(max(1, writeCount))
 	fmt.Fprintf(build.env.output, "\nlive, %s, %d writes in %.0f s\n", build.name, writeCount, seconds)
 	for index, t := range f.tablets {
@@ -241,11 +241,11 @@ func (f *liveFleet) importWrites(ctx context.Context, count int) error {
 }
 
 // writeFor gives each write to a random writer, after an exponentially distributed pause. Two writes of one key keep their order.
-func (b *liveBenchmark) writeFor(ctx context.Context, f *liveFleet, random *rand.Rand, duration time.Duration) (count int, err error) {
+func (f *liveFleet) writeFor(ctx context.Context, random *rand.Rand, rate float64, duration time.Duration) (count int, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	running, end := make(map[string]chan struct{}), time.Now().Add(duration)
 	for due := time.Now(); ctx.Err() == nil; count++ {
-		if due = due.Add(time.Duration(random.ExpFloat64() / b.rate * float64(time.Second))); due.After(end) {
+		if due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second))); due.After(end) {
 			break
 		}
 		time.Sleep(time.Until(due))

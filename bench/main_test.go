@@ -51,10 +51,10 @@ func TestPacketLinkCommands(t *testing.T) {
 	}
 	const common = " --link loss=1%+rtt=4ms --writes 3000 --repeats 1"
 	runCommands(t, map[string]string{
-		"links --split" + common:                                           "| bare TCP with BBR | ",
-		"links --upload --no-bbr" + common:                                 "| bare TCP with BBR | ",
-		"live --keys 200 --writers 3 --rate 20 --warm-up 0s --duration 2s": "as expected on 7 nodes",
-		"compare --shape fleet --nats none" + common:                       "| dagkv | ",
+		"links --split" + common:           "| bare TCP with BBR | ",
+		"links --upload --no-bbr" + common: "| bare TCP with BBR | ",
+		"live --keys 200 --writers 3 --rate 20 --training 0s --warm-up 0s --duration 2s": "as expected on 7 nodes",
+		"compare --shape fleet --nats none" + common:                                     "| dagkv | ",
 	})
 }
 

@@ -50,6 +50,7 @@ func (s *Session) describeDelivery(now time.Time) tree.Delivery {
 	delivery := tree.Delivery{
 		IsStreamDrained: isCaughtUp && s.fetch.QueuedFragmentCount.Load() == 0 && !s.edge.IsMidFrame,
 		LeadBlocks:      int64(s.offer.latest.End) - int64(s.replica.countDeliveredBlocks()), IsSlow: s.isSlow(),
+		IsSparse:     s.isSparse(now),
 		IsAnnouncing: now.Sub(s.offer.receivedAt) <= announceInterval+checkInterval,
 	}
 	if history := s.replica.endHistory; len(history) > 0 {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
-	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -17,6 +16,7 @@ const announceInterval = time.Second
 type offerState struct {
 	sent   wire.Announce
 	sentAt time.Time
+	pacer  announcePacer
 	// backlogBlockBytes is the last result of Session.backlog.
 	backlogBlockBytes uint64
 
@@ -30,15 +30,6 @@ type offerState struct {
 	fetchedDigest block.ID
 	// newRefs are blocks that the peer has and this node lacks.
 	newRefs []block.Ref
-}
-
-// checkAnnouncement runs in each periodic check.
-func (s *Session) checkAnnouncement(now time.Time) {
-	if age := now.Sub(s.offer.sentAt); age >= announceInterval {
-		// pushLive announces each batch of a metered tablet, unless that is the upstream.
-		isBatched := s.replica.getPacer(s) == &s.replica.pacers.metered
-		s.announceChanges(now, !isBatched && (!s.isMetered() || age >= tree.MeteredInterval))
-	}
 }
 
 func (s *Session) sendAnnouncement(now time.Time) { s.announceChanges(now, true) }
@@ -72,8 +63,11 @@ func (s *Session) announceChanges(now time.Time, includesProgress bool) {
 		}
 	}
 	a.Confirmed = r.listConfirmedCounts(replication)
+	s.offer.pacer.recordAnnouncement(now, &a, sent, now.Sub(s.offer.sentAt))
 	s.offer.sent, s.offer.sentAt = a, now
-	s.edge.RecordUpdate(now)
+	if !s.isSparse(now) { // A standby would otherwise be pinged after each announcement, since its own are as rare.
+		s.edge.RecordUpdate(now)
+	}
 	s.queue(&a)
 }
 

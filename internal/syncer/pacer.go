@@ -169,8 +169,8 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 			p.hasFanOut = p == &r.pacers.relay && view.End-p.end >= minBatchBlocks && r.countRelaySubscribers() >= minFanOut
 			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {
-				if p == &r.pacers.metered && r.getPacer(s) == p {
-					s.sendAnnouncement(now)
+				if r.config.IsRelay && !s.peer.IsRelay && r.getPacer(s) == p && (s.isMetered() || s.isSparse(now) && s.sender.HasLiveBlocks(view.End)) {
+					s.checkAnnouncement(now, true)
 				}
 				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
 					s.driver.Wake()

@@ -376,7 +376,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.checkLiveness(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
-		s.checkAnnouncement(now)
+		s.checkAnnouncement(now, false)
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
 		}

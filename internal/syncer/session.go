@@ -230,6 +230,12 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 		if more, err = s.sender.Step(now); err != nil {
 			return nil, false, err
 		}
+		// A push takes two steps. The announcement that was queued with it then shares its packet.
+		if more && !s.sender.IsSending() && s.sender.Phase() == transfer.PhaseFollowing {
+			if more, err = s.sender.Step(now); err != nil {
+				return nil, false, err
+			}
+		}
 		if !more && !s.sender.IsSending() {
 			more = s.stepSnapshot(now) || s.serveFill(now) || s.uploadJournal(now)
 		}
@@ -349,7 +355,11 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		return true, nil
 	case *wire.Ping:
 		s.edge.HandlePing(now, m)
-		s.queueEdgeMessages()
+		if s.queueEdgeMessages(); s.replica.config.IsRelay && s.isSparse(now) {
+			s.sendAnnouncement(now)
+		}
+	case *wire.Progress:
+		s.handleProgress(m)
 	case *wire.Pong:
 		s.handlePong(now, m)
 		return true, nil

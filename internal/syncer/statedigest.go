@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 // quietPeriod is how long the state must be unchanged before its digest is computed. Under constant writes no two nodes have equal heads anyway.
@@ -77,6 +78,8 @@ func (r *Replica) advanceStateDigest(now time.Time) (more bool, err error) {
 	if d.pin == nil {
 		r.mutex.Lock()
 		isNeeded := d.getDigest(view) == 0 && !r.isDownloading() && slices.ContainsFunc(r.sessions, (*Session).isTreeEdge)
+		// A pause between two batches is no end of the writes.
+		isNeeded = isNeeded && (!r.isMetered || now.Sub(d.observedAt) >= quietPeriod+tree.MeteredInterval)
 		r.mutex.Unlock()
 		if !isNeeded || now.Sub(d.observedAt) < quietPeriod || r.store.HasDamagedIndex() || defect.IsEnabled(defect.NoStateDigest) {
 			return false, nil

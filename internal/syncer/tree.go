@@ -132,6 +132,11 @@ func (r *Replica) updateTree(now time.Time) {
 			(offer.FillsGap || now.Sub(offer.Since) >= schedule.AntiEntropyDelay) {
 			edge.Probe(now)
 		}
+		// The tree judges the upstream by a standby that keeps announcing, which a sparse one does only when it is pinged.
+		if !r.config.IsRelay && s.isSparse(now) && s.fetch.Relation == RelationStandby && offer.HasNewBlocks &&
+			min(now.Sub(offer.Since), now.Sub(edge.LastReceived)) >= announceInterval {
+			edge.Probe(now)
+		}
 		edge.QueueRoute(now)
 		s.queueEdgeMessages()
 		if report := edge.GetReport(now); report != s.sentReport {

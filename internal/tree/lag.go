@@ -36,6 +36,8 @@ type Delivery struct {
 	HasMostWrites bool
 	// IsAnnouncing says that the peer has merged blocks since its previous announcement was due.
 	IsAnnouncing bool
+	// IsSparse says that writes have lately been so rare that a pause is normal.
+	IsSparse bool
 	// IsSlow says that the peer is seconds behind this node.
 	IsSlow bool
 }
@@ -109,6 +111,9 @@ func (t *Tree) checkLag(now time.Time) {
 	if age := t.getConfirmedOfferAge(now, ahead); age >= lagTolerance {
 		lag, isLinkUp = max(lag, age), true
 	}
+	if silence := t.getConfirmedSilence(now); silence >= lagTolerance {
+		lag, isLinkUp = max(lag, silence), true
+	}
 	if len(ahead) > 0 && t.hasConfirmingVotes() {
 		lag, isLinkUp = max(lag, lagTolerance), true
 	}
@@ -149,6 +154,18 @@ func (t *Tree) getConfirmedOfferAge(now time.Time, ahead []*Edge) time.Duration 
 	}
 	slices.Sort(ages)
 	return ages[len(ages)-count]
+}
+
+// getConfirmedSilence returns how long a relay has heard other relays, and not its upstream. A vote then
+// moves the tablets of a paused root too, which the mere timeout of the connection would not.
+func (t *Tree) getConfirmedSilence(now time.Time) time.Duration {
+	upstream := t.upstream
+	if upstream == nil || !upstream.isBetweenRelays() || !slices.ContainsFunc(t.edges, func(e *Edge) bool {
+		return e.isRelay && e.LastReceived.Sub(upstream.LastReceived) >= lagTolerance*3/4
+	}) {
+		return 0
+	}
+	return min(now.Sub(upstream.LastReceived), now.Sub(upstream.relationSince)) - 2*upstream.liveness.roundTrip
 }
 
 // hasConfirmingVotes reports whether enough relays have left this relay's upstream that it need not confirm a lag itself.

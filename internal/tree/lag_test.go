@@ -146,6 +146,7 @@ func TestOldOffersConfirmALagOnlyIfSeveralStandbysHaveThem(t *testing.T) {
 		root.IsStreamDrained = true
 		for checkIndex := range 2 {
 			now := startTime.Add(time.Duration(checkIndex) * time.Millisecond)
+			root.LastReceived = now
 			for index, e := range standbys {
 				if e.LastReceived, e.OfferAge = now, lagTolerance/2; index < oldCount {
 					e.OfferAge = time.Minute
@@ -159,6 +160,22 @@ func TestOldOffersConfirmALagOnlyIfSeveralStandbysHaveThem(t *testing.T) {
 }
 
 // Neither node has voted itself.
+func TestRelayVotesAgainstASilentRootOnlyIfItHearsOthers(t *testing.T) {
+	for _, hearsOthers := range []bool{true, false} {
+		relay, standbys := addSubscribedRelay(time.Minute)
+		root := relay.upstream
+		root.LastReceived = startTime
+		for _, silence := range []time.Duration{lagTolerance - time.Millisecond, lagTolerance} {
+			if standbys[0].LastReceived = startTime; hearsOthers {
+				standbys[0].LastReceived = startTime.Add(silence)
+			}
+			if relay.checkLag(startTime.Add(silence)); root.IsLagging() != (hearsOthers && silence == lagTolerance) {
+				t.Errorf("after %v of silence with hearsOthers=%v the root has IsLagging=%v", silence, hearsOthers, root.IsLagging())
+			}
+		}
+	}
+}
+
 func TestElectionDoublesTheLagTolerance(t *testing.T) {
 	const previousRoot = 1
 	relay, standbys := addSubscribedRelay(0)

@@ -29,6 +29,9 @@ const (
 	pingInterval             = 3 * standbyKeepaliveInterval
 	// MeteredInterval spaces the pushes and announcements of a metered connection, and extends its keepalive interval and its timeouts.
 	MeteredInterval = 2 * keepaliveInterval
+	// KeepaliveInterval and StandbyKeepaliveInterval let a caller send its own messages in place of keepalives.
+	KeepaliveInterval        = keepaliveInterval
+	StandbyKeepaliveInterval = standbyKeepaliveInterval
 	// A round trip above maxTrustedRoundTrip may include a stall, so it is measured again after twice that time.
 	maxTrustedRoundTrip = 500 * time.Millisecond
 )
@@ -193,12 +196,20 @@ func (e *Edge) Check(now time.Time) error {
 	case e.NeedsPing, e.AwaitsReply && now.Sub(l.lastPing) >= standbyKeepaliveInterval:
 		e.sendPing(now)
 	case e.isIdle() && !e.IsMidFrame:
-	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
+	case now.Sub(l.lastPing) >= e.getPingInterval(), l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
 		e.sendPing(now)
 	case now.Sub(l.lastSent) >= interval+e.getMeteredDelay() && !e.HasQueuedMessages && len(e.outbox) == 0:
 		e.outbox = append(e.outbox, &wire.Keepalive{})
 	}
 	return nil
+}
+
+// getPingInterval returns the time between two samples of the round trip, which are rare where they would be much of the traffic.
+func (e *Edge) getPingInterval() time.Duration {
+	if e.IsSparse || e.IsMetered {
+		return 4 * pingInterval
+	}
+	return pingInterval
 }
 
 // isInUse reports whether the loss of a standby must be noticed as soon as that of a tree edge:

@@ -24,7 +24,11 @@ func (t *Tree) getPauseDeadline() (deadline time.Time, isPending bool) {
 		!e.LastActivity.After(e.liveness.pausePingAt) || !e.LastReceived.After(e.idle.since) {
 		return time.Time{}, false
 	}
-	return slices.MaxFunc([]time.Time{e.LastReceived.Add(maxStreamPause), e.liveness.pausePingAt.Add(keepaliveInterval)}, time.Time.Compare), true
+	pause := maxStreamPause
+	if e.IsSparse {
+		pause = maxCandidateSilence
+	}
+	return slices.MaxFunc([]time.Time{e.LastReceived.Add(pause), e.liveness.pausePingAt.Add(keepaliveInterval)}, time.Time.Compare), true
 }
 
 // GetCheckDeadline returns limit, or an earlier time by which Check must run to notice a paused stream.

@@ -105,6 +105,13 @@ func (m *Announce) listFields() []field {
 	}
 }
 
+// Progress has the later values of two fields of the sender's last Announce. It only raises the sender's mark.
+type Progress struct{ End, UnreplicatedBlocks uint64 }
+
+func (m *Progress) listFields() []field {
+	return []field{{1, "end", makeUint(&m.End)}, {2, "unreplicated", makeUint(&m.UnreplicatedBlocks)}}
+}
+
 // MaxAvoidedRelays limits Route.Avoided.
 const MaxAvoidedRelays = 8
 

@@ -58,6 +58,7 @@ var messageTypes = [256]Message{
 	43: new(OtherRelay),
 	44: new(CountRequest),
 	45: new(Counts),
+	46: new(Progress),
 	48: new(Rows),
 	50: new(Fill),
 	51: new(FillRefused),
