@@ -125,3 +125,28 @@ The first guess for the slow catch-ups was the retry of refused claims. At most 
 The cost of the doubling is that a second slow root within 10 s of an election is left after 4 s. These changes have not been run on the whole fleet.
 
 On links that stall, 8.6 s is close to the floor: two stalls of 4 s and one ordinary delivery. The worst writes of `fleetsim -faulty` met several drops in a row, or a drop during the handshakes with all relays, which then wait 10 s. Nothing was changed for them.
+
+## A root with one relay of writers
+
+`root-faults` with 16 tablets still took 7.9 s for the throttled root, although `fleetsim` stayed below 3.7 s in 18 runs with 4 and 12 relays. A log of each relay's view of the others showed why.
+Earlier faults had left all tablets on the root and on one other relay. Each remaining relay then saw one standby ahead, where it needed two, and counted the other as timely because that still merged the root's trickle.
+
+| Change | Evidence by itself |
+|---|---|
+| Relays without new blocks do not count towards the two | Rejected. The throttled root still took 5.5 s, since a relay that merges a trickle has new blocks. |
+| **One standby suffices if its lead exceeds 32 blocks and all that the relay has merged in 2 s, unless that is over 500** | The worst of six faults fell to 4.3 s. The last condition keeps an import on one relay from unseating the root. |
+| **A tablet's unreplicated writes do not count in its comparison with a standby** | That 4.3 s was a tablet which left 1.2 s after the election, probably because its own writes made the standby seem slow. A scripted test fails without the change. |
+| **A relay votes against an upstream that is silent for 2 s** | Four pauses took 2.9, 4.0, 2.9 and 2.7 s, against 2.7, 3.9, 3.7 and 3.1 s without it. A timeout had cast no vote, so the root's tablets waited for their own 3.5 s. |
+| Relays announce to each other every 0.5 s | Rejected. Nine runs of `fleetsim` took 2.4 to 3.3 s, against 2.4 to 3.2 s. |
+
+The next runs have 4 relays and 8 tablets at 250 writes/s, and six faults each. Both builds ran at once on 4 cores of a busy machine. The second has the first two changes that were kept. The figures are the p99 to every replica, in seconds.
+
+| Fault | Before, three runs | After |
+|---|---|---|
+| Throttled, four times per run | 2.5 to 5.9, median 3.5 | 2.1 to 4.3, median 3.8 |
+| Stalled fsync | 8.0, 8.8, 8.6 | 3.4, 3.7, 4.3 |
+| Paused | 4.9, 4.5, 4.5 | 3.7, 4.2, 3.7 |
+
+So the long tail is gone, but 4 of 18 faults still exceed 4 s, by up to 0.3 s. Detection takes 2.3 to 3.1 s of that, and a lower tolerance needs a test on the whole fleet, which I did not run.
+In one run of each build a relay received 1.04 to 1.05 copies of each block over the six faults, against a limit of 1.03. In an earlier run that I traced, that was the throttled root.
+At 4 writes/s a tablet needs 6.5 s to leave a relay whose disk has stalled, in a scripted test, since a lead of at most 32 blocks counts only after 5 s.
