@@ -101,7 +101,7 @@ func (s *Session) checkAnnouncement(now time.Time, isPushing bool) {
 
 // handleProgress raises the peer's mark. Its state and epoch are those of its last announcement.
 func (s *Session) handleProgress(m *wire.Progress) {
-	if latest := &s.offer.latest; s.offer.hasAnnouncement && latest.State == StateReady {
+	if latest := &s.offer.latest; s.hasAnnounced() && latest.State == StateReady {
 		s.replica.devices.table.RaiseMark(s.peer.Name, makeMark(s.hello.RunID, latest.Epoch, m.End, m.UnreplicatedBlocks), s.hello.StartCount)
 	}
 }
