@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -90,4 +91,34 @@ func TestWriteGrantRecoversWhatOnlyAReaderHas(t *testing.T) {
 	if record, err := catalogue.Get(t.Context(), "parts/1"); err != nil || string(record.Value) != "valve" {
 		t.Errorf("Get = %v, %v", record, err)
 	}
+}
+
+func TestRestoredTabletKeepsADatasetThatItHasLeftUntilAGrant(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.createDataset("north", relay)
+	tablet, north := fleet.openGranted("tablet", "north", relay)
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+	putValue(t, north, "unsent", "value")
+	var backup bytes.Buffer
+	requireNoError(t, errors.Join(tablet.Backup(t.Context(), &backup), tablet.SetSyncMode(dagkv.SyncFull)))
+	fleet.addGrant(relay, "tablet")
+	waitForDatasets(t, tablet, "default:write")
+	waitUntil(t, "the relay has the departure", func() bool {
+		devices, err := waitForDataset(t, relay, "north").Fleet()
+		return err == nil && devices[len(devices)-1].Condition == dagkv.ConditionLeft
+	})
+	directory := fleet.options["tablet"].DataDirectory
+	requireNoError(t, errors.Join(tablet.Close(), os.RemoveAll(directory), dagkv.Restore(directory, &backup)))
+
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	north, err := tablet.Dataset("north")
+	requireNoError(t, err)
+	waitUntil(t, "the status names the remedy", func() bool { return strings.Contains(north.Status().Health.Action, "no grant") })
+	_, err = north.Get(t.Context(), "unsent")
+	requireErrorIs(t, err, dagkv.ErrNotReady)
+	fleet.addGrant(relay, "tablet", "north")
+	requireNoError(t, north.WaitUntilReady(newTestContext(t)))
+	fleet.addGrant(relay, "tablet")
+	fleet.waitForErasure("tablet", "north")
 }

@@ -94,6 +94,10 @@ func (n *Node) Status() Status {
 	}
 	n.healthTimers.updateStatus(&status, sync.LacksRelayRoute, time.Now())
 	status.Health = DeriveHealth(status, time.Now())
+	if status.Health.Severity != SeverityError && !n.statements.Set.GetRights(n.describeSelf(), n.name).MayConnect() {
+		status.Health.Action = "This device has no grant for the dataset, and keeps it since it may have the only copy of writes. " +
+			"Grant it write access until it is current; it erases the dataset when that grant ends."
+	}
 	n.estimateCatchUp(&status, sync.SnapshotFraction, sync.BacklogBlockBytes)
 	return status
 }
