@@ -48,7 +48,7 @@ func (r *replicaRun) getWatchTimeline(view *store.View) uint64 {
 }
 
 // isCursorExpired reports whether view cannot tell every key that has changed since cursor.
-// Only a marker names a key that was deleted and purged within a hole.
+// Only a marker names a key whose tombstone came with a hole, and was then purged.
 func (r *replicaRun) isCursorExpired(cursor watchCursor, view *store.View) bool {
 	hole, hasHole := findAdjacentHoles(view, cursor.position)
 	return cursor.timeline != r.getWatchTimeline(view) || cursor.position < view.GetPrunedEnd() || hasHole && view.Purges.CollectedEnd > hole.Stamp
@@ -69,7 +69,7 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
 	}
 	if max(cursor.position, cursor.holeEnd) > view.End || n.isCursorExpired(cursor, view) {
-		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a prune, a collected purge or an edit that a purge has uncovered", ErrCursorExpired)
+		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a prune, a purged delete or an edit that a purge has uncovered", ErrCursorExpired)
 	}
 	return cursor, nil
 }

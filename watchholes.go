@@ -22,6 +22,8 @@ type holeKey struct {
 	key string
 	// hasMarker says that a purge may have removed the winner of key.
 	hasMarker bool
+	// mayHaveTombstone is false if key has only markers that came with the first hole.
+	mayHaveTombstone bool
 }
 
 // findAdjacentHoles returns the first hole that ends after position, extended by those that follow it without a stored block.
@@ -84,7 +86,8 @@ func (w *watcher) readHolePage(stamp uint64) (page holePage, err error) {
 		}
 		hasMarker := slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Purged })
 		if hasMarker || slices.ContainsFunc(entries, func(entry store.Entry) bool { return w.isFromHole(entry, stamp) }) {
-			page.keys, byteCount = append(page.keys, holeKey{string(key), hasMarker}), byteCount+len(key)
+			mayHaveTombstone := slices.ContainsFunc(entries, func(entry store.Entry) bool { return !entry.Purged || !entry.IsInstalled() || entry.Position > stamp })
+			page.keys, byteCount = append(page.keys, holeKey{string(key), hasMarker, mayHaveTombstone}), byteCount+len(key)
 		}
 		if keyCount == holePageKeyCount || byteCount >= holePageBytes {
 			page.lastKey = string(key)
@@ -93,15 +96,18 @@ func (w *watcher) readHolePage(stamp uint64) (page holePage, err error) {
 	}
 }
 
-// readHoleWinner takes a key of a holePage. A purged key gives a delete without a version, which checkPurges adds.
+// readHoleWinner takes a key of a holePage. A marker does not name its tombstone, so a purged key can have no event.
+// One that the first hole has purged needs none: the installation has voided every cursor unless that key had no value.
 func (w *watcher) readHoleWinner(changed holeKey, stamp uint64) (Record, error) {
 	record, err := w.readRecord([]byte(changed.key), nil, "", func(live []store.Entry, includesLosers bool) bool {
 		// A purge since the page was read is later in the log, and reports the winner that it uncovers.
 		return live[0].Position < w.cursor.holeEnd && (includesLosers || changed.hasMarker || w.isFromHole(live[0], stamp))
 	})
-	if errors.Is(err, ErrNotFound) {
-		w.cursor.purges.addUnstored(w.node.store.View(), w.cursor.position)
-		return Record{Key: changed.key, Deleted: true}, nil
+	switch {
+	case !errors.Is(err, ErrNotFound):
+		return record, err
+	case changed.mayHaveTombstone:
+		return Record{}, errWatchPurged
 	}
-	return record, err
+	return Record{}, nil
 }

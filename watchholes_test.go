@@ -123,7 +123,7 @@ func TestWatchMirrorCrossesSnapshots(t *testing.T) {
 }
 
 func TestWatchCrossesASnapshotWithAPurge(t *testing.T) {
-	for _, name := range []string{"marker", "collected marker", "late edit"} {
+	for _, name := range []string{"known tombstone", "unknown tombstone", "tombstone of an earlier snapshot", "collected marker", "late edit"} {
 		t.Run(name, func(t *testing.T) {
 			fleet, start := newTestFleet(t), time.Now().Add(-time.Hour)
 			fleet.configure = enableSmallSnapshots
@@ -134,6 +134,16 @@ func TestWatchCrossesASnapshotWithAPurge(t *testing.T) {
 			mirror := startWatchMirror(t, tablet)
 			requireNoError(t, tablet.Close())
 			requireNoError(t, relay.ApplyAt([]dagkv.Operation{{Key: "order", Delete: true}}, start.Add(2*time.Second)))
+			switch name {
+			case "unknown tombstone":
+			case "tombstone of an earlier snapshot":
+				overwriteKeys(t, relay, 2, 100, 5000)
+				requireNoError(t, returnTablet(t, fleet, relay).Close())
+			default:
+				tablet = fleet.open("tablet", identity.RoleTablet, relay)
+				waitForConvergence(t, relay, tablet)
+				requireNoError(t, errors.Join(mirror.followWatch(t, tablet, 0), tablet.Close()))
+			}
 			requireNoError(t, relay.PurgeTombstones())
 			if waitForPurge(t, relay, "order"); name == "collected marker" {
 				requireNoError(t, relay.CollectMarkers())
@@ -149,7 +159,7 @@ func TestWatchCrossesASnapshotWithAPurge(t *testing.T) {
 				waitForConvergence(t, relay, tablet)
 				err = mirror.followWatch(t, tablet, 7)
 			}
-			if isExpired := errors.Is(err, dagkv.ErrCursorExpired); isExpired != (name != "marker") || !isExpired && err != nil {
+			if isExpired := errors.Is(err, dagkv.ErrCursorExpired); isExpired != (name != "known tombstone") || !isExpired && err != nil {
 				t.Fatalf("the watch ended with %v", err)
 			}
 		})
@@ -167,7 +177,7 @@ func TestWatchRefusesAMalformedHoleCursor(t *testing.T) {
 }
 
 // The watch has passed a stored purge of the key, whose tombstone is older than the value that the mirror has.
-func TestWatchReportsASecondPurgeInAHoleAboveTheLastValue(t *testing.T) {
+func TestWatchExpiresAtASecondPurgeInAHole(t *testing.T) {
 	fleet, start := newTestFleet(t), time.Now().Add(-time.Hour)
 	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
@@ -182,7 +192,14 @@ func TestWatchReportsASecondPurgeInAHoleAboveTheLastValue(t *testing.T) {
 	requireNoError(t, tablet.Close())
 	purgeOrderAt(t, relay, time.Now())
 	overwriteKeys(t, relay, 1, 100, 5000)
-	requireNoError(t, mirror.followWatch(t, returnTablet(t, fleet, relay), 7))
+	tablet = returnTablet(t, fleet, relay)
+	for range 2 {
+		if err := mirror.followWatch(t, tablet, 7); !errors.Is(err, dagkv.ErrCursorExpired) {
+			t.Fatalf("the watch ended with %v, expected ErrCursorExpired", err)
+		}
+		requireNoError(t, tablet.Close())
+		tablet = fleet.open("tablet", identity.RoleTablet)
+	}
 }
 
 func purgeOrderAt(t *testing.T, relay *dagkv.Node, clock time.Time) {

@@ -15,7 +15,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-var errWatchPurged = fmt.Errorf("%w: a purge has removed a tombstone that is later than the value of its key", ErrCursorExpired)
+var errWatchPurged = fmt.Errorf("%w: a purge may have removed a tombstone that is later than the last value of its key", ErrCursorExpired)
 
 // maxExpiredCursors exceeds the number of watches that a relay serves.
 const maxExpiredCursors = 1 << 14
@@ -63,13 +63,8 @@ func (p *watchPurges) addOperation(operation *block.Operation, position uint64) 
 // addHole takes any purge since the start of hole for one of a watched key, with the greatest tombstone of all purges.
 func (p *watchPurges) addHole(view *store.View, hole store.Hole) {
 	if hasPurgeFrom(view, hole.First) {
-		p.addUnstored(view, hole.First)
+		p.firstPosition, p.maxTime = min(cmp.Or(p.firstPosition, hole.First), hole.First), max(p.maxTime, max(view.Purges.Claims.GetTimeLimit(), 1)-1)
 	}
-}
-
-// addUnstored adds a purge at position, which is in a hole.
-func (p *watchPurges) addUnstored(view *store.View, position uint64) {
-	p.firstPosition, p.maxTime = min(cmp.Or(p.firstPosition, position), position), max(p.maxTime, max(view.Purges.Claims.GetTimeLimit(), 1)-1)
 }
 
 // checkPurges keeps the versions of each key ascending. A purge is the only way for a winner to decrease: it uncovers an edit that its
@@ -91,10 +86,7 @@ func (w *watcher) checkPurges(ctx context.Context, record Record) (Event, error)
 	switch isPurged, hasUnstoredPurge := slices.ContainsFunc(tombstones, isLater), purges.firstPosition < w.run.store.View().Horizon.End; {
 	case err != nil:
 		return Event{}, err
-	case event.Version == "" || isPurged && event.Deleted && hasUnstoredPurge:
-		// A purge without a stored block may have removed a tombstone that is later than any of tombstones.
-		event.Version = Version(block.Version{Time: purges.maxTime, HashPrefix: math.MaxUint64}.String())
-	case isPurged && event.Deleted:
+	case isPurged && event.Deleted && !hasUnstoredPurge: // An unstored purge may have removed a tombstone that is later than any of tombstones.
 		event.Version = Version(slices.MaxFunc(tombstones, block.Version.Compare).String())
 	case isPurged || hasUnstoredPurge:
 		return Event{}, errWatchPurged

@@ -189,11 +189,21 @@ func (m *keyMerger) dropUnprovenNames(joined []Entry) {
 	m.remoteNames = selectValidNames(m.remoteNames, limit)
 }
 
+// isValuePurged reports whether a key with the descending entries before has a value, and has no version with the entries after.
+func isValuePurged(before, after []Entry) bool {
+	isVersion := func(entry Entry) bool { return !entry.Purged }
+	winnerIndex := slices.IndexFunc(before, isVersion)
+	return winnerIndex >= 0 && !before[winnerIndex].Deleted && !slices.ContainsFunc(after, isVersion)
+}
+
 // mergePurges brings the summary in next, which has the merged heads, up to date.
 func (in *Installation) mergePurges(next *frontier.Frontier) {
 	added := in.keys.remote.purges.Claims
 	if len(added) > 0 {
 		next.AddPurges(added)
+	}
+	if in.keys.hasPurgedValues {
+		next.CorrectionCount++ // No entry records those deletes.
 	}
 	// The new markers have the position start.End, which a collection during the installation may have passed.
 	if in.keys.hasRevivals || len(added) > 0 && (in.OmitsMarkers || next.Purges.CollectedEnd > in.start.End) {
