@@ -32,7 +32,11 @@ func (r *replica) writeBlock(writer block.Writer, sequence, timeMillis uint64, k
 // mergeOperation merges a block with dot above the heads.
 func (r *replica) mergeOperation(dot block.Dot, timeMillis uint64, operation block.Operation) {
 	r.t.Helper()
-	content := block.Block{Dot: dot, Time: timeMillis, Author: []byte("writer"), Operations: []block.Operation{operation}}
+	r.mergeBlock(block.Block{Dot: dot, Time: timeMillis, Author: []byte("writer"), Operations: []block.Operation{operation}})
+}
+
+func (r *replica) mergeBlock(content block.Block) {
+	r.t.Helper()
 	parents := store.ListLinks(r.View().Heads)
 	hash, err := new(block.Encoder).HashWithParents(&content, parents)
 	requireNoError(r.t, err)
@@ -121,5 +125,23 @@ func TestBlockOfAnInstalledVersionLeavesNoStaleEntry(t *testing.T) {
 	long.writeBlock(otherWriter, 1, 4, "key", "later")
 	if long.pruneBelow(long.View().End); long.hasValue("short") {
 		t.Errorf("the versions are %q, expected only the later one of the key", long.listVersions())
+	}
+}
+
+// A readiness target with such a head would otherwise be awaited for ever.
+func TestHoleMayHideAClonedBlock(t *testing.T) {
+	t.Parallel()
+	sender := openFounder(t, "sender")
+	receiver := sender.clone("receiver")
+	receiver.writeBlock(forkedWriter, 1, 1, "stored", "stored")
+	sender.writeBlock(forkedWriter, 1, 2, "cloned", "cloned")
+	cloned := sender.View().Heads[0].Ref()
+	if receiver.MayHideClonedBlock(cloned) {
+		t.Error("MayHideClonedBlock holds without a hole")
+	}
+	sender.writeBlock(otherWriter, 1, 3, "later", "later")
+	receiver.mergeState(sender, true)
+	if isMerged, err := receiver.IsMerged(cloned); err != nil || !isMerged && !receiver.MayHideClonedBlock(cloned) {
+		t.Errorf("after the state merge, neither IsMerged nor MayHideClonedBlock holds; the error is %v", err)
 	}
 }

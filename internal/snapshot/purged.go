@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -29,7 +30,7 @@ func (d *Download) askAboutPurgedVersions() (*Step, error) {
 			if !ok || entry.Position < peer.BaseEnd || !peer.Purges.MayHaveSuperseded(entry.Version) || !expected.isPurgedOnly(entry) {
 				continue
 			}
-			if isCounted, err := peer.CountsBlock(entry.Dot, entry.Position); err != nil {
+			if isCounted, err := countsEntry(&peer, entry); err != nil {
 				return err
 			} else if !isCounted {
 				continue
@@ -65,6 +66,15 @@ func (d *Download) askAboutPurgedVersions() (*Step, error) {
 			d.purgeCheckedThrough, d.isPurgeChecked = through, through == nil
 		}
 	}), nil
+}
+
+// countsEntry reports whether peer counts the block of a local entry, or the original of a carried version that a collected purge may have removed.
+func countsEntry(peer *store.Snapshot, entry store.Entry) (bool, error) {
+	isCounted, err := peer.CountsBlock(entry.Dot, entry.Position)
+	if isCounted || err != nil || entry.Origin.IsLegacy() || !peer.OmitsMarkers || !peer.Purges.MayHaveSuperseded(entry.Version) {
+		return isCounted, err
+	}
+	return peer.CountsBlock(entry.Origin, math.MaxUint64)
 }
 
 // isPurgedOnly reports whether the sender lacks a local entry, and has no name for it.

@@ -204,7 +204,7 @@ func (d *Download) compareDigests(chunk *Chunk) error {
 func isKeyAhead(peer *store.Snapshot, local []store.Entry) (bool, error) {
 	for _, entry := range local {
 		if entry.Position >= peer.BaseEnd {
-			if isCounted, err := peer.CountsBlock(entry.Dot, entry.Position); !isCounted {
+			if isCounted, err := countsEntry(peer, entry); !isCounted {
 				return true, err
 			}
 		}
@@ -229,7 +229,7 @@ func (d *Download) areVersionsKnown(key []byte, versions []block.Version, local 
 func (d *Download) isAheadOf(peer *store.Snapshot, key []byte, versions []block.Version, local []store.Entry) (bool, error) {
 	for _, entry := range local {
 		if _, isShared := slices.BinarySearchFunc(versions, entry.Version, block.Version.Compare); !isShared && !entry.Purged {
-			if isCounted, err := peer.CountsBlock(entry.Dot, entry.Position); isCounted || err != nil {
+			if isCounted, err := countsEntry(peer, entry); isCounted || err != nil {
 				return false, err
 			}
 		}

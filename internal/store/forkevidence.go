@@ -48,11 +48,11 @@ func (e *ForkEvidence) trustsCount(dot block.Dot) bool {
 	return !e.covers(dot)
 }
 
-// MakeVersionRef names the block of entry by its dot and by the part of its ID that a version has. ok is false if entry has no such block.
+// MakeVersionRef names the original block of entry by its dot and by the part of its ID that a version has. ok is false if entry has no such block.
 func MakeVersionRef(entry Entry) (ref block.Ref, ok bool) {
 	binary.BigEndian.PutUint64(ref.ID[:], entry.Version.HashPrefix)
-	ref.Dot = entry.Dot
-	return ref, !entry.Dot.IsLegacy() && entry.Origin.IsLegacy() && !entry.Purged
+	ref.Dot = cmp.Or(entry.Origin, entry.Dot)
+	return ref, !ref.Dot.IsLegacy() && !entry.Purged
 }
 
 func isVersionRef(ref block.Ref) bool {

@@ -97,6 +97,13 @@ func (s *Store) FindMergeStatus(ref block.Ref) (MergeStatus, error) {
 	return StatusUnmerged, nil
 }
 
+// MayHideClonedBlock reports whether a hole may have a block that IsMerged does not find. A state merge raises no count
+// for a clone's block whose dot a stored block has.
+func (s *Store) MayHideClonedBlock(ref block.Ref) bool {
+	isCounted, _ := s.CoversDot(ref.Dot) // The caller's next lookup reports a failed read.
+	return isCounted && !s.View().knowsAllHashes()
+}
+
 // IsStored reports whether a block is merged, covered by a hole or staged, durably or not. Ingest drops such a block.
 func (s *Store) IsStored(ref block.Ref) (bool, error) {
 	// Blocks only move from staging to the log, so this order cannot miss one.

@@ -36,7 +36,7 @@ func (r *Replica) checkHeads(now time.Time, name string, heads []block.Ref) ([]b
 	if s := r.sessionsByName[name]; s != nil && s.isBlockedByGap(now, heads, r.readiness.machine.HasServed()) {
 		return heads, readiness.ProgressUnreachable
 	}
-	if status, _ := r.store.FindMergeStatus(heads[0]); status == store.StatusUnknown {
+	if r.isMergeUnknown(heads[0]) || r.store.MayHideClonedBlock(heads[0]) {
 		return heads, readiness.ProgressAmbiguous
 	}
 	return heads, readiness.ProgressFetching
