@@ -33,9 +33,23 @@ type spaceState struct {
 	nextStateRequest    time.Time
 	// hasStateLimit says that the open snapshot has a wire.SnapshotOpen.MaxBytes.
 	hasStateLimit bool
+	refusedChunk  refusedChunk
 	stagedDrop    stagedDrop
 	// hasFinishedPruning says that no file remains of a pruning before the start.
 	hasFinishedPruning bool
+}
+
+// refusedChunk describes the last chunk that needed more than byteCount bytes above limit, when the log ended at end.
+type refusedChunk struct {
+	byteCount int64
+	limit     store.SpaceLevel
+	end       uint64
+}
+
+// awaitsSpaceForChunk reports whether a verification would only fetch the refused chunk again.
+func (r *Replica) awaitsSpaceForChunk(view *store.View) bool {
+	refused := r.space.refusedChunk
+	return refused.end == view.End && r.getStateSpace().CountBytesAbove(refused.limit) < refused.byteCount
 }
 
 // allowsDownload is false while the next chunk would be refused, which would end the connection.
@@ -176,6 +190,9 @@ func (r *Replica) requireSpaceForChunk(chunk *snapshot.Chunk) error {
 	// Commits measure the space, and a download makes none. The installation writes each chunk a second time.
 	r.store.MeasureSpace()
 	if err := r.store.AdmitRemoteBytes(2*chunk.Size(), claimedBytes, limit); err != nil {
+		r.mutex.Lock()
+		r.space.refusedChunk = refusedChunk{2 * chunk.Size(), limit, r.store.View().End}
+		r.mutex.Unlock()
 		// Only saved chunks make maintenance prune for their installation.
 		return errors.Join(err, files.save(files.savedAt))
 	}

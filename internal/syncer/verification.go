@@ -184,7 +184,7 @@ func (r *Replica) updateVerification(now time.Time) {
 			chosen = s
 		}
 	}
-	if chosen == nil || !v.retry.IsDue(now) || now.Before(v.restsUntil) || !r.isDownloadFree(now) {
+	if chosen == nil || !v.retry.IsDue(now) || now.Before(v.restsUntil) || !r.isDownloadFree(now) || r.awaitsSpaceForChunk(view) {
 		return
 	}
 	if r.snapshotFiles.verifiedName != chosen.peer.Name {
