@@ -38,6 +38,7 @@ var lengthLimits = map[string]int{
 	"frontier.Local.Spans":            4096,
 	"store.View.localSpans":           4096,
 	"transfer.packLRU.entries":        2048,
+	"store.Replication.Unreplicated":  4096,
 	"wire.Query.Refs":                 1024,
 	"pack.dotEncoder.lastSequences":   maxStreamWriters,
 	"pack.dotDecoder.lastDots":        maxStreamWriters,

@@ -30,6 +30,9 @@ const journalSeedCount = 8
 // rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
 var rareSeeds = []uint64{309, 357, 417, 1221}
 
+// regressionSeeds have failed before a fix, until a change to the protocol renumbers them. The default run of TestSeeds includes them.
+var regressionSeeds = []uint64{3194, 4057, 4206, 4304}
+
 // scriptedSeeds have a fixed order of events, which a change to the protocol does not renumber. The default run of TestSeeds includes them.
 var scriptedSeeds = []uint64{
 	firstLateOriginalSeed,
@@ -51,7 +54,7 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 	case testing.Short():
 		last = 3
 	default:
-		seeds = slices.Clone(rareSeeds)
+		seeds = slices.Concat(rareSeeds, regressionSeeds)
 	}
 	for seed := first; seed <= last; seed++ {
 		seeds = append(seeds, seed)
