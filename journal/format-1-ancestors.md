@@ -27,6 +27,9 @@ A snapshot in a dataset with format 1 is verified before its installation, since
 | 6 | The migration's carrier revived a version on a node that had no name for it. | Such a carrier says that it descends from its original, and adds nothing. |
 | 0, and then 45 | A relay that had taken a snapshot lacked the old name of a tablet's version, which stayed a conflict until a verification with another relay. | A version with the zero dot is also removed if the other side counts a descendant of it. |
 
+Two of four later runs still ended with a false conflict, although no relay had lacked a name. A pruned tablet had carried its staged blocks, which a snapshot had already brought, since their names were not among the newest 16.
+It now first marks the ancestors of every staged block whose versions it knows. A relay also keeps the name of a version that it removes by a counted descendant, for the tablets that have none.
+
 Two tablets also received up to 2.07 copies of each block, since they dropped those of format 1. A fetch now says that it would drop them, and the first prune waits for such a fetch.
 The checker adds `format_1_blocks` to `merged_blocks`, and takes the final count from a node without a hole, so its limits are those from before the upgrade.
 

@@ -182,6 +182,42 @@ func (s *Store) resolveDotless(p *pack.Pack) (hasCommitted bool, err error) {
 	return true, s.markPruned(resolved)
 }
 
+// markKnownAncestors marks the ancestors of the known blocks of format 1 in p, a staged pack, as merged. Their names may
+// be forgotten, so that a carrier would revive their versions. The caller holds commitMutex.
+func (s *Store) markKnownAncestors(p *pack.Pack) error {
+	if !slices.ContainsFunc(p.Dots[p.ExternalCount:], block.Dot.IsLegacy) {
+		return nil
+	}
+	if err := p.DecodeKeys(); err != nil {
+		return err
+	}
+	isAncestor := make([]bool, len(p.Table))
+	var ancestors []block.ID
+	for index := p.Len() - 1; index >= 0; index-- {
+		i := p.ExternalCount + index
+		if !p.Dots[i].IsLegacy() {
+			continue
+		}
+		isKnown := isAncestor[i]
+		var err error
+		if !isKnown {
+			_, isKnown, err = s.findMerged(p.GetLink(i).Ref(), 0)
+		}
+		if !isKnown && err == nil {
+			isKnown, err = s.hasVersionsOf(&p.Blocks[index], &p.Table[i])
+		}
+		if err != nil {
+			return err
+		}
+		for _, parent := range p.Parents(index) {
+			if isKnown && !isAncestor[parent] {
+				isAncestor[parent], ancestors = true, append(ancestors, p.Table[parent].ID())
+			}
+		}
+	}
+	return s.markPruned(ancestors)
+}
+
 // hasVersionsOf reports whether content writes a version, and each one is live or named. The caller holds commitMutex.
 func (s *Store) hasVersionsOf(content *block.Block, hash *block.Hash) (bool, error) {
 	for i := range content.Operations {

@@ -48,6 +48,11 @@ func (s *Store) sweepStaging() (bool, error) {
 
 // restagePack ingests one pack from before a state merge again.
 func (s *Store) restagePack() error {
+	if s.frontier.DotlessEnd > 0 && s.frontier.CoversZeroDot() {
+		if err := s.sweeper.VisitOldPacksOnce(s.frontier.Staging, s.getStagingReader(), s.markKnownAncestors); err != nil {
+			return fmt.Errorf("find the staged blocks of format 1 that a snapshot has covered: %w", err)
+		}
+	}
 	record := &mergelog.Record{}
 	change := s.frontier.Staging.StartChange(record)
 	p, err := change.TakeOldPack(s.getStagingReader())

@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -351,4 +352,72 @@ func TestFormat1VersionIsRemovedWithoutItsName(t *testing.T) {
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has the last write", func() bool { return tablet.hasKey("last/0") })
 	tablet.requireVersionsOf(source, "key")
+}
+
+// The snapshot has no name for the staged write of "key". Only a later staged block shows that it has that write.
+func TestStagedFormat1WriteBelowAKnownOneIsNotCarried(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeLegacy("shared", 10)
+	tablet.copyLog(relay)
+	relay.writeLegacy("gap", 11)
+	for index, key := range []string{"first", "key", "last"} {
+		end := relay.store.View().End
+		relay.writeLegacy(key, 12+uint64(index))
+		tablet.copyBlocks(relay, store.Range{First: end, End: end + 1})
+	}
+	for index := range uint64(40) {
+		relay.writeLegacy("key", 20+index)
+	}
+	relay.joinLegacyHeads()
+	tablet.joinLegacyHeads()
+	tablet.pruneLog()
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "nothing is staged", func() bool {
+		if versions := tablet.listVersions("key"); len(versions) > 1 {
+			t.Fatalf("the tablet has the versions %v, of which one supersedes the other", versions)
+		}
+		return tablet.hasKey("last") && tablet.store.View().StagedCount == 0
+	})
+	tablet.requireVersionsOf(relay, "gap", "first", "key", "last")
+}
+
+// countVersionsAfterAnOfflineUpgrade returns a tablet to a relay that has taken a snapshot in place of 40 overwrites of the tablet's version.
+// Every descendant of that version with a dot is an unsent write. hadVersion says that the relay had merged it before the snapshot.
+func countVersionsAfterAnOfflineUpgrade(t *testing.T, hadVersion bool) int {
+	network := newTestNetwork(t)
+	source, relay, tablet := network.addNode("source", false), network.addNode("relay", true), network.addNode("tablet", false)
+	relay.copyLog(source)
+	source.writeLegacy("key", 10)
+	tablet.copyLog(source)
+	tablet.joinLegacyHeads()
+	tablet.write("unsent", 1)
+	tablet.pruneLog()
+	if source.joinLegacyHeads(); hadVersion {
+		relay.copyLog(source)
+	}
+	for index := range uint64(40) {
+		source.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 11+index, "key")
+	}
+	source.write("last", 1)
+	end := network.connect(relay, network.addNodeFromState("nameless", source))
+	network.maintainUntil(time.Minute, "the relay has the last write", func() bool { return relay.hasKey("last/0") })
+	end.close(nil)
+	relay.requireVersionsOf(source, "key")
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has the last write", func() bool { return tablet.hasKey("last/0") })
+	return len(tablet.listVersions("key"))
+}
+
+func TestRelayNamesTheFormat1VersionThatASnapshotHasRemoved(t *testing.T) {
+	t.Parallel()
+	if count := countVersionsAfterAnOfflineUpgrade(t, true); count != 1 {
+		t.Errorf("the tablet has %d versions, expected 1", count)
+	}
+}
+
+func TestKnownFaultFormat1VersionInAHoleOfTheRelayIsAConflict(t *testing.T) {
+	t.Parallel()
+	knownfault.ExpectFailure(t, countVersionsAfterAnOfflineUpgrade(t, false) == 1, "the tablet shows a superseded version as a conflict")
 }

@@ -41,6 +41,23 @@ func (a *Area) ListRestagingMutations() (mutations []mergelog.Mutation) {
 // IsRestaging reports whether packs from before a state merge remain.
 func (a *Area) IsRestaging() bool { return a.counters.restageCursor < a.counters.firstPack }
 
+// VisitOldPacksOnce calls visit for the unmerged blocks of each pack that is still to be ingested again, newest first.
+// It does nothing if it has done that since the restaging of a began.
+func (s *Sweeper) VisitOldPacksOnce(a *Area, reader Reader, visit func(*pack.Pack) error) error {
+	counters := a.counters
+	for end := counters.firstPack; end > counters.restageCursor && s.visitedFirstPack != counters.firstPack; end-- {
+		p, err := reader.readUnmerged(end - 1)
+		if p != nil && err == nil {
+			err = visit(p)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.visitedFirstPack = counters.firstPack
+	return nil
+}
+
 // TakeOldPack removes the next pack from before a state merge, and returns its unmerged blocks, or nil.
 func (c *Change) TakeOldPack(reader Reader) (*pack.Pack, error) {
 	for range maxSkippedNumbers {

@@ -15,6 +15,8 @@ type Sweeper struct {
 	// followed has the packs that Step has examined ahead of the cursor since the log reached followedEnd.
 	followed    map[uint64]bool
 	followedEnd uint64
+	// visitedFirstPack is the Counters.firstPack of the last complete VisitOldPacksOnce.
+	visitedFirstPack uint64
 }
 
 // maxFollowedPacks limits the packs that one Step examines ahead of the cursor.

@@ -49,6 +49,12 @@ func (s *NameSet) Contains(name Name) bool {
 	return found
 }
 
+// Add replaces Names with a list that has name.
+func (s *NameSet) Add(name Name) {
+	s.Names = append(slices.Clone(s.Names), name)
+	s.sortNames()
+}
+
 // RaiseFloor sets Floor to floor if that is greater.
 func (s *NameSet) RaiseFloor(floor Name) {
 	if floor.Compare(s.Floor) > 0 {
