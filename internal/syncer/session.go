@@ -93,6 +93,8 @@ type Session struct {
 	queries           queryTable
 	readQueries       []*wire.Query
 	standingProbe     standingProbe
+	// requestedComparison is the last one for which this connection has asked the peer to verify.
+	requestedComparison stateComparison
 	gaps              gapState
 	confirm           confirmState
 	counts            countState

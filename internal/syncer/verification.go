@@ -173,6 +173,10 @@ func (r *Replica) updateVerification(now time.Time) {
 		if isIrregular && s.fetch.Relation == RelationSubscriber {
 			v.getPeer(s.peer.Name).isRequestDue = true
 		}
+		// Only the peer can resolve what this node's verification has left, and a cut may have lost the request.
+		if peer, c := v.peers[s.peer.Name], s.compareStates(view); peer != nil && c == peer.compared && c != s.requestedComparison && s.hasOtherState(view) {
+			peer.isRequestDue, s.requestedComparison = true, c
+		}
 		if peer := v.peers[s.peer.Name]; peer != nil && peer.isRequestDue && s.hasHello && !s.hasFailed {
 			peer.isRequestDue = false
 			s.queue(&wire.VerifyRequest{})
