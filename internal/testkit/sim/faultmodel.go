@@ -87,7 +87,7 @@ func (v *modelVersion) isBelowPurge(purge *modelBlock) bool { return v.Time < pu
 // adds or supersedes v. A forgotten name allows only a conflict, as does a name that a node has pruned before its migration. Only a purge lets v win again.
 func (m *model) mayReturn(v *modelVersion, shown []block.Version, doubtful *bitset.BitSet) bool {
 	if !containsAny(doubtful, v.adders) && !containsAny(doubtful, v.superseders) {
-		return false
+		return v.Time < v.key.purgeTimeLimit && m.hasForkedWriter(v, doubtful)
 	}
 	predatesMigration := !slices.ContainsFunc(v.superseders, func(b *modelBlock) bool { return b.index >= m.fixtureBlockCount })
 	hasLostSuccessor := slices.ContainsFunc(v.superseders, func(b *modelBlock) bool {
@@ -98,12 +98,20 @@ func (m *model) mayReturn(v *modelVersion, shown []block.Version, doubtful *bits
 	return v.Time < v.key.purgeTimeLimit || hasLostSuccessor || isConflict && (predatesMigration || v.mayBeNameless())
 }
 
+// hasForkedWriter reports whether a cloned or forged writer with a doubtful block has added v. A node that finds that fork cannot
+// tell where it begins, so a collected purge removes no version of that writer.
+func (m *model) hasForkedWriter(v *modelVersion, doubtful *bitset.BitSet) bool {
+	return slices.ContainsFunc(v.adders, func(adder *modelBlock) bool {
+		return m.isForkable(adder.Dot.Writer) && slices.ContainsFunc(m.blocks, func(b *modelBlock) bool { return b.Dot.Writer == adder.Dot.Writer && doubtful.Test(b.index) })
+	})
+}
+
 // mayFollowItsName reports whether the original block of v can merge after all that supersede v, since none of them descends from it, or a count can have covered it.
-// That merge is blind, so v is live until the next digest scan.
-func (v *modelVersion) mayFollowItsName(e evidence) bool {
+// That merge is blind, so v is live until the next digest scan. After a count, it is only a conflict.
+func (v *modelVersion) mayFollowItsName(e evidence, isWinner bool) bool {
 	return slices.ContainsFunc(v.adders, func(original *modelBlock) bool {
 		return !original.isCarrier() && e.mayHaveAny([]*modelBlock{original}) && !slices.ContainsFunc(v.superseders, func(b *modelBlock) bool {
-			return b.history.Test(original.index) && (!e.doubtful.Test(original.index) || original.Dot.IsLegacy()) && e.hasAny([]*modelBlock{b})
+			return b.history.Test(original.index) && (isWinner || !e.doubtful.Test(original.index) || original.Dot.IsLegacy()) && e.hasAny([]*modelBlock{b})
 		})
 	})
 }

@@ -172,6 +172,10 @@ func (n *node) checkOwnWrites() {
 	observed.unreplicatedWrites = slices.DeleteFunc(observed.unreplicatedWrites, func(write acknowledgedWrite) bool {
 		return abandoned.SetTo(write.block.index, !observed.visible.Test(write.block.index)).Test(write.block.index)
 	})
+	// The write of destroyWrite may have failed with an unknown outcome, so that it is not among the acknowledged ones.
+	if b := salvage.destroyed; b != nil && !observed.visible.Test(b.index) && !n.hasOtherHolder(b) {
+		abandoned.Set(b.index)
+	}
 	salvage.abandoned.InPlaceUnion(abandoned)
 	for _, b := range w.model.blocks {
 		if b.history.IntersectionCardinality(abandoned) > 0 {

@@ -112,7 +112,7 @@ func (m *model) compareVersions(k *modelKey, shown []block.Version, e evidence) 
 			return describe("is out of order", version)
 		case known == nil || !e.mayHaveAny(known.adders):
 			return describe("is not in its history", version)
-		case e.hasAny(known.superseders) && !known.mayFollowItsName(e) && !m.mayReturn(known, shown, e.doubtful):
+		case e.hasAny(known.superseders) && !known.mayFollowItsName(e, index == 0) && !m.mayReturn(known, shown, e.doubtful):
 			return describe("is superseded", version)
 		}
 	}
