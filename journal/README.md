@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waiting for the writes of the first release](format-1-ancestors.md)
 - [The faults of forks, format 1, earlier builds and purges](merge-census.md)
 - [Collected purges after a clone](collected-purges.md)
+- [Failures of fresh simulator seeds](simulator-failures.md)
 - [Reading a base, and copying values late](value-cache.md)
 - [Scans that skip dead keys](skip-ranges.md)
 - [Local calls](local-calls.md)
