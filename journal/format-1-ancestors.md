@@ -29,6 +29,8 @@ A snapshot in a dataset with format 1 is verified before its installation, since
 
 Two of four later runs still ended with a false conflict, although no relay had lacked a name. A pruned tablet had carried its staged blocks, which a snapshot had already brought, since their names were not among the newest 16.
 It now first marks the ancestors of every staged block whose versions it knows. A relay also keeps the name of a version that it removes by a counted descendant, for the tablets that have none.
+One of the next five runs failed all the same. A tablet had rightly carried staged blocks that its snapshot lacked, but the fleet had overwritten them by then, and nothing asked for a verification while writes went on.
+A node now asks its subscribers for one when it skips a carried version whose name no snapshot has. Asking the peers before carrying would avoid the conflict, but blocks with dots would wait above the staged ones meanwhile.
 
 Two tablets also received up to 2.07 copies of each block, since they dropped those of format 1. A fetch now says that it would drop them, and the first prune waits for such a fetch.
 The checker adds `format_1_blocks` to `merged_blocks`, and takes the final count from a node without a hole, so its limits are those from before the upgrade.

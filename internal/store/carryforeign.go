@@ -92,8 +92,9 @@ func (s *Store) SelectForeign(key []byte, entries []Entry) (carried []Entry, err
 	return carried, nil
 }
 
-// reportForgottenForeign looks for an obsolete operation of a carrier, as from a second forwarder. Without an origin dot or a name, only the first
-// carrier proves that. A subscriber that has taken a snapshot adds the version again, so it is asked to verify. The caller holds commitMutex.
+// reportForgottenForeign looks for an obsolete operation of a carrier, as from a second forwarder. Without an origin dot, only a name
+// proves that to a subscriber that has taken a snapshot. If no snapshot has that name, it adds the version again, so it is asked to verify.
+// The caller holds commitMutex.
 func (s *Store) reportForgottenForeign(content *block.Block, outcomes state.CarryOutcomes) error {
 	if !content.IsCarrier() || !content.Origin.Dot.IsLegacy() || content.Origin.IsAncestor {
 		return nil
@@ -102,7 +103,7 @@ func (s *Store) reportForgottenForeign(content *block.Block, outcomes state.Carr
 		if outcomes.Get(i) != state.OutcomeObsolete {
 			continue
 		}
-		if isNamed, err := s.isAbsentSuperseded(operation.Key, content.GetVersion(i, nil), block.Dot{}); err != nil {
+		if isNamed, err := s.hasRecentName(operation.Key, content.GetVersion(i, nil)); err != nil {
 			return err
 		} else if !isNamed {
 			s.mutex.Lock()

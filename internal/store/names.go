@@ -67,6 +67,16 @@ func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot
 	return s.isAbsentSuperseded(key, version, origin)
 }
 
+// hasRecentName reports whether a snapshot of the latest commit would name a version of key. The caller holds commitMutex.
+func (s *Store) hasRecentName(key []byte, version block.Version) (bool, error) {
+	names, err := s.state.NewNameReader()
+	if err != nil {
+		return false, err
+	}
+	newest := names.ReadNewest(key)
+	return newest.Contains(MakeName(version)), names.Close()
+}
+
 // isAbsentSuperseded is IsSuperseded for a version that is not live.
 func (s *Store) isAbsentSuperseded(key []byte, version block.Version, origin block.Dot) (_ bool, err error) {
 	names, err := s.state.NewNameReader()

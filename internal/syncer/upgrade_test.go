@@ -421,3 +421,37 @@ func TestKnownFaultFormat1VersionInAHoleOfTheRelayIsAConflict(t *testing.T) {
 	t.Parallel()
 	knownfault.ExpectFailure(t, countVersionsAfterAnOfflineUpgrade(t, false) == 1, "the tablet shows a superseded version as a conflict")
 }
+
+// Only the relay has the name of the carried version. Its writes never pause, so it announces no state digest.
+func TestRelayAsksForAVerificationAfterAnObsoleteFormat1Carrier(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, holder := network.addNode("relay", true), network.addNode("holder", false)
+	relay.writeLegacy("shared", 10)
+	holder.copyLog(relay)
+	relay.writeLegacy("gap", 11)
+	end := relay.store.View().End
+	relay.writeLegacy("key", 12)
+	holder.copyBlocks(relay, store.Range{First: end, End: end + 1})
+	for index := range uint64(40) {
+		relay.writeLegacy("key", 20+index)
+	}
+	relay.joinLegacyHeads()
+	holder.joinLegacyHeads()
+	relay.copyLog(holder)
+	holder.pruneLog()
+	requireNoError(t, holder.store.MarkPruned([]block.ID{relay.readLink(end - 1).Hash.ID()}))
+	network.maintainUntil(time.Minute, "the holder has carried its staged block", func() bool { return holder.hasKey("key") })
+	tablet := network.addNodeFromState("tablet", relay)
+	network.connect(tablet, relay)
+	network.maintainFor(10 * time.Second)
+
+	relay.copyBlocks(holder, store.Range{First: holder.store.View().GetPrunedEnd(), End: holder.store.View().End})
+	hasShownConflict := false
+	network.maintainUntil(time.Minute, "the tablet has removed the carried version", func() bool {
+		relay.write("load", 1)
+		hasConflict := len(tablet.listVersions("key")) > 1
+		hasShownConflict = hasShownConflict || hasConflict
+		return hasShownConflict && !hasConflict
+	})
+}
