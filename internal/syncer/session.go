@@ -95,19 +95,19 @@ type Session struct {
 	standingProbe     standingProbe
 	// requestedComparison is the last one for which this connection has asked the peer to verify.
 	requestedComparison stateComparison
-	gaps              gapState
-	confirm           confirmState
-	counts            countState
-	journalUpload     journalUpload
-	backlog           backlogMeter
-	deliveries        deliveryCounter
-	device            deviceSession
-	rows              rowSession
-	lag               lagState
-	snapshot          snapshotSession
-	repair            repairSession
-	fill              fillSession
-	holeQuery         holeQuery
+	gaps                gapState
+	confirm             confirmState
+	counts              countState
+	journalUpload       journalUpload
+	backlog             backlogMeter
+	deliveries          deliveryCounter
+	device              deviceSession
+	rows                rowSession
+	lag                 lagState
+	snapshot            snapshotSession
+	repair              repairSession
+	fill                fillSession
+	holeQuery           holeQuery
 	// retiredQueryTime is when askAboutRetiredHeads last asked the peer.
 	retiredQueryTime time.Time
 	deltas           deltaSession
