@@ -79,6 +79,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What failed only at 1,000 nodes](fleet-tuning.md)
 - [Liveness: slow links, idle links and dead connections](liveness.md)
 - [Real links](real-links.md)
+- [One transfer for content-addressed files](file-transfer.md)
 - [Proxies and load balancers](proxies.md)
 - [Four stalls in dialling and discovery](dial-stalls.md)
 - [Credentials: handshake size, renewal and revocation](credentials.md)

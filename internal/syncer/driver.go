@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/transfer"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // Connection is an ordered, authenticated stream of frames.
@@ -40,6 +41,9 @@ const (
 
 // getQueuedSize returns the share of maxQueuedPayloadBytes that m takes.
 func (m *Message) getQueuedSize() int64 {
+	if data, isFileData := m.control.(*wire.FileData); isFileData {
+		return int64(len(data.Data))
+	}
 	switch f := m.fragment; {
 	case f != nil && f.Pack != nil && f.Pack.IsCompact:
 		// The bases of all queued packs are read together, so a long queue is cheaper. Blocks and links double the size.
@@ -69,6 +73,7 @@ func (r *Replica) Run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { r.runMaintenance(ctx) })
 	group.Go(func() { r.server.RunEncoder(ctx) })
+	group.Go(func() { r.files.Run(ctx) })
 	storageRequests := make(chan struct{}, 1)
 	var isStorageCheckDue atomic.Bool
 	defer close(storageRequests)

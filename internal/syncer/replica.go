@@ -17,6 +17,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/download"
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/purgeproof"
@@ -104,6 +105,7 @@ type Replica struct {
 	server       *transfer.Server
 	partials     *transfer.PartialSet
 	dictionaries pack.DictionarySet
+	files        *files.Exchange
 
 	totals totals
 	ticked tickSignal
@@ -186,6 +188,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		config: config, store: config.Store, logger: config.Logger,
 		eraser:              eraser{removals: removals},
 		startedAt:           now,
+		files:               files.NewExchange(),
 		verifier:            verifier{peers: make(map[string]*peerVerification)},
 		forgetter:           forgetter{prunedEnd: config.Store.View().GetPrunedEnd()},
 		totals:              totals{initialSnapshotCount: config.Store.View().SnapshotCount},
@@ -231,6 +234,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.updateHints()
 	return r, nil
 }
+
+// GetFiles returns the exchange of content-addressed files on the replica's sessions.
+func (r *Replica) GetFiles() *files.Exchange { return r.files }
 
 // SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
 // The node serves no state meanwhile, which would have the effects of those blocks.
@@ -285,6 +291,7 @@ func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
 func (r *Replica) Tick(now time.Time) time.Time {
 	next, isCheckDue := r.tickSessions(now)
 	r.tickStorage(now, isCheckDue)
+	r.files.Flush(now)
 	return next
 }
 
@@ -401,6 +408,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.adaptUploadInterval(now)
 	r.askAboutPruning(now)
 	r.updateFill(now)
+	r.files.Tick(now)
 	r.updateSchedule(now)
 }
 
@@ -418,6 +426,7 @@ func (r *Replica) updateSchedule(now time.Time) {
 		}
 		if r.upstream != nil {
 			r.totals.sourceChanges.Add(1)
+			r.files.SetUpstream(r.upstream.peer.Name)
 		}
 		// Their pacers have changed.
 		for _, s := range []*Session{previous, r.upstream} {

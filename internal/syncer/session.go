@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
@@ -65,6 +66,7 @@ type Session struct {
 	// unmeasuredTail is the part of openView whose size the next wire.SnapshotProgress reports.
 	unmeasuredTail store.Range
 	receiver       *transfer.Receiver
+	files          *files.Peer
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -121,6 +123,9 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s := &Session{replica: r, peer: peer, driver: driver, capabilities: r.config.listCapabilities()}
 	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), r.server.NewReceiver(r.partials, &r.dictionaries, peer.Name)
 	s.sender.SetHandshakeRoundTrip(driver.Link.GetHandshakeRoundTrip())
+	s.files = r.files.AddPeer(now, files.PeerConfig{
+		Name: peer.Name, IsRelay: peer.IsRelay, LinkName: s.getLinkName(), RoundTrip: driver.Link.GetHandshakeRoundTrip(), Wake: driver.Wake,
+	})
 	s.recordReceived(now)
 	s.recordActivity(now)
 	version1Mark := r.readVersion1Mark(peer.Name)
@@ -148,6 +153,7 @@ func (s *Session) Close(now time.Time) {
 	s.receiver.Close()
 	s.sender.Close()
 	s.saveConnectionSize()
+	s.files.Close(now)
 	s.saveDownload()
 	s.closeSnapshot(now)
 	r := s.replica
@@ -249,6 +255,11 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 		}
 		fragments = s.sender.TakeFragments(now)
 		more = len(fragments) > 0
+	} else if frame, hasRequests := s.files.ReadReply(s.sender.Size.GetMessageLimit()); frame != nil || hasRequests {
+		// Files use the connection only while no pack is being sent, and one frame at a time.
+		if more = more || hasRequests; frame != nil {
+			fragments = [][]byte{frame}
+		}
 	}
 	return fragments, more, nil
 }
@@ -257,6 +268,7 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 func (s *Session) takeFrames(now time.Time, fragments [][]byte) [][]byte {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
+	fragments = append(s.files.TakeRequests(now), fragments...)
 	frames := slices.Concat(s.outbox, fragments)
 	if s.hasQueuedActivity || len(fragments) > 0 {
 		s.recordActivity(now)
@@ -326,6 +338,8 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	case *wire.Counts:
 		s.handleCounts(now, m)
 		return nil
+	case *wire.FileRequest, *wire.FileData, *wire.FileRefused:
+		return s.files.Handle(now, m)
 	}
 	r := s.replica
 	r.mutex.Lock()

@@ -26,7 +26,7 @@ func (s *Session) saveConnectionSize() {
 	defer s.replica.mutex.Unlock()
 	sizes, name, size := s.replica.connectionSizes, s.getLinkName(), &s.sender.Size
 	estimate := size.Estimate()
-	isInterrupted := s.fetch.Phase() == schedule.PhaseCatchingUp || s.isSnapshotSender() || len(s.queries.open) > 0
+	isInterrupted := s.fetch.Phase() == schedule.PhaseCatchingUp || s.isSnapshotSender() || len(s.queries.open) > 0 || s.files.IsReceiving()
 	if isInterrupted && !s.hasFailed {
 		estimate = max(1, size.CountReceived())
 	}

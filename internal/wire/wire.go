@@ -63,6 +63,9 @@ var messageTypes = [256]Message{
 	50: new(Fill),
 	51: new(FillRefused),
 	52: new(FillAvailable),
+	60: new(FileRequest),
+	61: new(FileData),
+	62: new(FileRefused),
 }
 
 var kindsByType = func() map[reflect.Type]byte {
