@@ -26,6 +26,7 @@ import (
 
 // Backup writes a consistent copy of the replica as a tar archive, while reads
 // and writes go on. It has every write that returned before the call, the revocations, and no secrets.
+// That of a relay has all its attachments, and that of a tablet the pinned ones.
 // It fails with ErrDamaged, before any output, while the node has damage that it has not repaired.
 //
 // On the Node that Open has returned it also has the statements and all other datasets, each consistent by itself.
@@ -85,8 +86,14 @@ func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error
 			return err
 		}
 		_ = n.replica.SaveDevices() // A disk that refuses this must still give its backup, with rows that are a few seconds older.
-		backup, err = n.store.StartCheckedBackup(ctx)
-		return err
+		if backup, err = n.store.StartCheckedBackup(ctx); err != nil {
+			return err
+		}
+		// The content of each reference in the backup was stored before it.
+		if err = n.attachments.LinkFiles(layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err != nil {
+			return errors.Join(err, backup.Close())
+		}
+		return nil
 	})
 	return backup, err
 }

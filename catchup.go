@@ -14,6 +14,7 @@ import (
 // WaitUntilCurrent returns once Status.IsInSyncWithPeers holds, and the blocks that were then in flight have arrived.
 // A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
 // That includes this device's own staged writes, and the intact values of a discarded index.
+// Its attachments are then on two relays, or on the only one, and a relay has those of the connected relays.
 // If a relay is connected at any time of the check, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
@@ -37,7 +38,7 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 					isStarted, checkedCount = true, count
 				}
 				if check.Poll(time.Now()) {
-					return cmp.Or(context.Cause(run.running), ctx.Err())
+					return cmp.Or(run.waitForAttachments(ctx, true), context.Cause(run.running), ctx.Err())
 				}
 			}
 			if err := run.waitFor(ctx, tick); err != nil {

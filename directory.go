@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/watermark"
 )
 
@@ -80,7 +81,8 @@ func claimSubdirectories(directory string) error {
 	if err != nil {
 		return err
 	}
-	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, control.DirectoryName)
+	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, control.DirectoryName,
+		layout.PinnedDirectoryName, layout.AttachmentDirectoryName)
 	for _, name := range foreignNames {
 		if slices.Contains(names, strings.ToLower(name)) {
 			return fmt.Errorf("%w: %s is not part of a dagkv replica; use an empty directory", ErrDirectoryNotEmpty, filepath.Join(directory, name))

@@ -40,6 +40,8 @@ var (
 	ErrBusy = errors.New("node is busy")
 	// ErrStaleTicket is an ErrBusy for an HTTP write that would supersede a version newer than its Ticket, and is not saved.
 	ErrStaleTicket = fmt.Errorf("%w: the ticket is stale", ErrBusy)
+	// ErrUnavailable is an attachment whose content is neither on this device nor on a connected peer. It can be repeated.
+	ErrUnavailable = errors.New("content is unavailable")
 	// ErrUnknownDataset is a dataset that this device does not hold, or has left.
 	ErrUnknownDataset = errors.New("unknown dataset")
 	// ErrClosed is a call on a closed node.

@@ -37,6 +37,7 @@ type ForwardProgress struct {
 
 // Forward copies the live versions of the selected keys, tombstones included, into another dataset of this node. Each keeps its version, author
 // and time, and supersedes only versions of this dataset. So a late edit here merges or conflicts with those made there, as it would within one dataset.
+// A key that refers to an attachment is copied with the content, once a peer has that; without Follow, the call then ends with ErrUnavailable.
 // It keeps no state: after any interruption, a new call compares all keys, and writes what is missing. With Follow, it ends only with an error.
 func (n *Node) Forward(ctx context.Context, options ForwardOptions) iter.Seq2[ForwardProgress, error] {
 	return func(yield func(ForwardProgress, error) bool) {
@@ -56,6 +57,9 @@ type forwarder struct {
 	// carriers are not committed. The versions of one original block share one, so that a batch usually stays whole.
 	carriers     map[carrierKey]*block.Block
 	carrierBytes int
+	// pinned has the attachments of carriers. deferredKeys await theirs.
+	pinned       []pinnedContent
+	deferredKeys map[string]bool
 }
 
 type carrierKey struct {
@@ -73,12 +77,16 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 	if err := f.commit(ctx); err != nil {
 		return err
 	}
+	f.deferredKeys = map[string]bool{}
+	defer f.endAttachments(false)
+	feedContext, cancelFeed := context.WithCancel(ctx)
+	defer cancelFeed()
 	// The feed starts before the copy, so that no edit falls between them.
-	changes, err := f.source.Changes(ctx, ChangeOptions{Since: CursorNow, Prefix: f.options.Prefix, Follow: f.options.Follow, Gaps: true, Raw: true})
+	changes, err := f.source.Changes(feedContext, ChangeOptions{Since: CursorNow, Prefix: f.options.Prefix, Follow: f.options.Follow, Gaps: true, Raw: true})
 	if err != nil {
 		return err
 	}
-	for startAfter := ""; !f.progress.IsCopied; {
+	for startAfter, isListed := "", false; !isListed; {
 		keys, err := f.listKeys(ctx, f.source, startAfter)
 		var copiedKeys []string
 		if err == nil {
@@ -87,7 +95,8 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 		if err == nil {
 			keys = slices.Compact(slices.Sorted(slices.Values(append(keys, copiedKeys...))))
 			keys = keys[:min(len(keys), forwardBatchKeys)]
-			err = f.forwardKeys(ctx, keys, len(keys) < forwardBatchKeys)
+			isListed = len(keys) < forwardBatchKeys
+			err = f.forwardKeys(ctx, keys, isListed)
 		}
 		if err != nil {
 			return err
@@ -96,7 +105,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 		}
 	}
 	changedKeys := map[string]bool{}
-	for change, err := range changes {
+	for change, err := range f.addRetries(cancelFeed, changes) {
 		if err != nil {
 			return err
 		}
@@ -110,7 +119,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 			clear(changedKeys)
 		}
 	}
-	return nil
+	return f.checkDeferredKeys()
 }
 
 // listKeys returns up to forwardBatchKeys keys after startAfter, also those that have only tombstones.
@@ -134,9 +143,9 @@ func (f *forwarder) listKeys(ctx context.Context, n *Node, startAfter string) (k
 }
 
 // forwardKeys takes ascending keys, and reports the progress once they are saved.
-func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isCopied bool) error {
+func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isListed bool) error {
 	for _, key := range keys {
-		err := f.addKey(ctx, key)
+		err := f.addKeyUnlessUnavailable(ctx, key)
 		if err == nil && f.carrierBytes >= forwardBatchBytes {
 			err = f.commit(ctx)
 		}
@@ -147,7 +156,7 @@ func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isCopied boo
 	if err := f.commit(ctx); err != nil {
 		return err
 	}
-	f.progress.KeyCount, f.progress.IsCopied = f.progress.KeyCount+uint64(len(keys)), isCopied
+	f.progress.KeyCount, f.progress.IsCopied = f.progress.KeyCount+uint64(len(keys)), f.progress.IsCopied || isListed && len(f.deferredKeys) == 0
 	if !f.report(f.progress) {
 		return errIterationStopped
 	}
@@ -185,6 +194,8 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 	})
 	if errors.Is(err, ErrNotFound) {
 		copies, err = f.copyPurgedTombstone(ctx, key, forwarded)
+	} else if err == nil {
+		err = f.copyAttachments(ctx, copies)
 	}
 	if err == nil {
 		for _, copied := range copies {
@@ -306,6 +317,7 @@ func (f *forwarder) commit(ctx context.Context) error {
 	}
 	clear(f.carriers)
 	f.carrierBytes = 0
+	defer f.endAttachments(true)
 	return f.destination.useData(ctx, func() error {
 		// Only its history tells a version that was forwarded and overwritten long ago from a late edit.
 		if err := f.destination.requireHistory(); err != nil {

@@ -74,12 +74,12 @@ func DeriveHealth(status Status, now time.Time) Health {
 	return addStorageWarnings(health, status)
 }
 
-// IsInSyncWithPeers reports whether the health is HealthCurrent, or would be if the connected tablets had a route to a relay.
+// IsInSyncWithPeers reports whether the health is HealthCurrent, or would be if the connected tablets had a route to a relay, and the attachments were uploaded.
 func (s Status) IsInSyncWithPeers() bool {
-	if s.Health.Code != HealthNoRelay {
+	if s.Health.Code != HealthNoRelay && (s.Health.Code != HealthUploading || s.UnreplicatedAttachmentBytes == 0) {
 		return s.Health.Code == HealthCurrent
 	}
-	s.NoRelaySince = time.Time{}
+	s.NoRelaySince, s.UnreplicatedAttachmentBytes = time.Time{}, 0
 	return deriveSyncHealth(s, time.Now()).Code == HealthCurrent
 }
 
@@ -136,7 +136,9 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 		return Health{HealthCurrent, SeverityOK, "in sync with " + formatCount(peers.readerCount, "peer") + "; " + describeUnreplicatedBlocks(status) +
 			", since a peer that only reads is no copy", ""}
 	case !upload.IsInFlight():
-		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status) + describeBacklog(upload), ""}
+		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status) + describeBacklog(upload) + describeAttachments(status), ""}
+	case status.UnreplicatedAttachmentBytes > 0 && status.Role != string(identity.RoleRelay) && peers.hasRelay:
+		return Health{HealthUploading, SeverityInfo, strings.TrimPrefix(describeAttachments(status), "; "), ""}
 	}
 	message := "in sync with " + formatCount(peers.connectedCount, "peer")
 	if inFlightCount := status.LagBlocks + status.UnreplicatedBlocks; inFlightCount > 0 {
@@ -148,7 +150,7 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 	if status.Role == string(identity.RoleRelay) && status.PrunedBlocks > 0 {
 		message += "; this relay has every value, but its history lacks " + formatCount(status.PrunedBlocks, "block")
 	}
-	return Health{HealthCurrent, SeverityOK, message, ""}
+	return Health{HealthCurrent, SeverityOK, message + describeAttachments(status), ""}
 }
 
 const (
@@ -176,6 +178,7 @@ var refusalActions = map[Refusal]string{
 type peerSummary struct {
 	// readerCount is the part of connectedCount that may only read.
 	connectedCount, readerCount uint64
+	hasRelay                    bool
 	// lastContact is the latest time at which a peer is known to have been connected.
 	lastContact time.Time
 	// errorSuffix describes one failed connection, for the end of a message.
@@ -194,6 +197,7 @@ func summarizePeers(peers []PeerStatus) peerSummary {
 			action = refusalActions[peer.Refusal]
 		}
 		if peer.Connected {
+			summary.hasRelay = summary.hasRelay || peer.Role == string(identity.RoleRelay)
 			if summary.connectedCount++; peer.ReadOnly {
 				summary.readerCount++
 			}
@@ -298,6 +302,9 @@ func deriveRevokedHealth(status Status) Health {
 	if unsentCount := max(status.UnreplicatedBlocks, status.UnconfirmedBlocks); unsentCount > 0 {
 		content = formatCount(unsentCount, "write") + ", and of " + content
 	}
+	if status.PinnedAttachmentBytes > 0 {
+		content = "attachments, of " + content
+	}
 	return Health{HealthRevoked, SeverityError, "the fleet has revoked this device, so its peers refuse it; it may have the only copy of " + content,
 		"Keep its data directory. Enrol it under a new name and restart it with the same directory, which uploads those writes, or save them with dagkv export."}
 }
@@ -328,9 +335,23 @@ func describeSnapshot(status Status) string {
 // describeWaitingWrites returns the end of a message, or "" without unreplicated writes.
 func describeWaitingWrites(status Status) string {
 	if status.UnreplicatedBlocks == 0 {
-		return ""
+		return describeAttachments(status)
 	}
-	return "; " + describeUnreplicatedBlocks(status)
+	return "; " + describeUnreplicatedBlocks(status) + describeAttachments(status)
+}
+
+// describeAttachments returns the end of a message, or "" without pinned attachments.
+func describeAttachments(status Status) string {
+	format := func(byteCount int64) string {
+		return fmt.Sprintf("; %.1f MB of attachments", max(0.1, float64(byteCount)/1e6))
+	}
+	switch {
+	case status.UnreplicatedAttachmentBytes > 0:
+		return format(status.UnreplicatedAttachmentBytes) + " not yet replicated"
+	case status.PinnedAttachmentBytes > 0:
+		return format(status.PinnedAttachmentBytes) + " on only one relay"
+	}
+	return ""
 }
 
 func describeUnreplicatedBlocks(status Status) string {

@@ -73,7 +73,7 @@ func (h heldNode) GetContent(ctx context.Context) (content dataset.Content, err 
 		needsDownload, err := h.hasUnmergedWrites(ctx)
 		content = dataset.Content{
 			Genesis: view.Genesis.ID(), BlockCount: view.BlockCount,
-			HasWritten: view.Replication.LastNumber > 0, HasUnsentWrites: needsDownload || view.Replication.UnrelayedCount > 0,
+			HasWritten: view.Replication.LastNumber > 0, HasUnsentWrites: needsDownload || view.Replication.UnrelayedCount > 0 || h.attachments.HasPins(),
 		}
 		return err
 	})
@@ -93,6 +93,7 @@ func (h heldNode) HandOver(ctx context.Context) error {
 	return h.waitAcrossRuns(ctx, func(run *replicaRun) error {
 		defer h.changeDownloads(func() { h.needsDownload = false })
 		var check *syncer.CopyCheck
+		var hasSentAttachments bool
 		var checked *store.View
 		for hasUnmerged, lastView := false, (*store.View)(nil); ; {
 			tick, view := run.replica.NextTick(), run.store.View()
@@ -114,20 +115,33 @@ func (h heldNode) HandOver(ctx context.Context) error {
 				check.RequireReadyPeer(h.isStayingRelay)
 			}
 			if !hasUnmerged && view.Replication.UnrelayedCount == 0 && (view.BlockCount == 0 || check.Poll(time.Now())) {
-				if !isUploadOnly {
-					return ctx.Err() // The replica goes on as a reader.
+				// A relay goes on taking attachments from tablets that have not heard of its departure.
+				if !hasSentAttachments || run.attachments.HasPins() {
+					if err := run.waitForAttachments(ctx, false); err != nil {
+						return err
+					}
+					hasSentAttachments, check = true, nil
+					continue
 				}
-				// A pack that was received before the downloads ended may still have merged.
-				if h.disconnect(); run.store.View().Digest() != checked.Digest() {
-					return fmt.Errorf("%w: blocks have arrived during the last check", ErrBusy)
-				}
-				return cmp.Or(context.Cause(run.running), ctx.Err())
+				return h.endHandOver(ctx, run, checked)
 			}
 			if err := run.waitFor(ctx, tick); err != nil {
 				return err
 			}
 		}
 	})
+}
+
+// endHandOver takes the view that a relay has confirmed.
+func (h heldNode) endHandOver(ctx context.Context, run *replicaRun, checked *store.View) error {
+	if !h.isLeaving {
+		return ctx.Err() // The replica goes on as a reader.
+	}
+	// A pack that was received before the downloads ended may still have merged.
+	if h.disconnect(); run.store.View().Digest() != checked.Digest() || run.attachments.HasPins() {
+		return fmt.Errorf("%w: blocks or attachments have arrived during the last check", ErrBusy)
+	}
+	return cmp.Or(context.Cause(run.running), ctx.Err())
 }
 
 func (n *Node) isStayingRelay(peer syncer.Peer) bool {

@@ -59,7 +59,7 @@ func newHost(options Options, credentials *identity.Credentials) *host {
 	h := &host{credentials: credentials, readBudget: newReadBudget(credentials.Role == identity.RoleRelay), nodes: map[*Node]struct{}{}}
 	h.directory = dataset.Directory{
 		Root:          layout.Directory{FS: fileutil.Disk, Path: options.DataDirectory},
-		OtherEntries:  []string{partialDirectoryName, segmentDirectoryName, watermark.DirectoryName},
+		OtherEntries:  []string{partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName},
 		SharedRecords: []string{revocation.RecordName, storage.RecordPrefix, apitoken.RecordName},
 	}
 	h.tokens = apitoken.NewStore(fileutil.Disk, filepath.Join(options.DataDirectory, control.DirectoryName))

@@ -20,6 +20,13 @@ func addStorageWarnings(health Health, status Status) Health {
 		addWarning("at its present growth, the disk is full in "+formatDays(status.DiskDaysLeft),
 			"Grow the disk, delete keys that are not needed, or limit the history with --retention-bytes or --retention-age.")
 	}
+	if status.AttachmentsRefused {
+		addWarning("the disk has no room for further attachments", "Grow the disk. The attachments stay on the devices that have them until then.")
+	}
+	if status.DamagedAttachments > 0 {
+		addWarning(formatCount(uint64(status.DamagedAttachments), "attachment")+" failed a checksum",
+			"Connect a relay that has the content, and check the disk. If no copy is left, delete the keys that refer to it; dagkv verify names it.")
+	}
 	if status.ErasureOverdue {
 		addWarning("values that are older than --retention-age are not erased yet",
 			"Let a relay confirm this device's writes, free disk space, or check the disk and the files in unreadable/.")

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
@@ -20,9 +22,10 @@ import (
 // replicaRun is an open store and its syncer. A rebuild of the index replaces it, and voids its log positions.
 type replicaRun struct {
 	// id is random. A Ticket names it, since log positions of different runs are not comparable.
-	id      uint64
-	store   *store.Store
-	replica *syncer.Replica
+	id          uint64
+	store       *store.Store
+	replica     *syncer.Replica
+	attachments *attachment.Service
 	// earlierCounters are the totals of the runs before this one.
 	earlierCounters Counters
 	// running ends with the cause ErrClosed, ErrUnknownDataset or errRebuilding. replaced is closed once the next run has started.
@@ -69,6 +72,11 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	}
 	run := &replicaRun{id: rand.Uint64(), store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
 	run.running, run.cancel = context.WithCancelCause(n.closing)
+	if err := n.openAttachments(run); err != nil {
+		run.cancel(err)
+		replica.Close()
+		return fmt.Errorf("open the attachments: %w", err)
+	}
 	replica.Tick(time.Now())
 	run.syncTasks.Go(func() { replica.Run(run.running) })
 	run.syncTasks.Go(func() { n.trackWatermark(run) })
@@ -89,6 +97,7 @@ func (n *Node) stopRun(run *replicaRun, cause error) {
 		n.storeGate.Lock()
 		n.storeGate.Unlock() //nolint:staticcheck // It waits for the calls in progress.
 		run.syncTasks.Wait()
+		run.attachments.Close()
 		run.replica.Close()
 		_ = n.watermark.Record(run.store.View().End) // A lower watermark is still valid.
 	})

@@ -72,7 +72,10 @@ func (n *Node) Status() Status {
 	}
 	forecast := run.replica.GetDiskForecast()
 	status.DiskDaysLeft, status.DiskFilling = forecast.DaysLeft, forecast.IsFilling
-	status.ErasureOverdue = run.replica.IsErasureOverdue(time.Now())
+	attachments := run.attachments.GetStatus()
+	status.UnreplicatedAttachmentBytes, status.PinnedAttachmentBytes = attachments.UnreplicatedBytes, attachments.PinnedBytes
+	status.DamagedAttachments, status.AttachmentsRefused = attachments.DamagedCount, attachments.IsDiskFull
+	status.ErasureOverdue = run.replica.IsErasureOverdue(time.Now()) || attachments.IsErasureOverdue
 	loss := run.store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
 	status.IndexDamaged = run.store.HasDamagedIndex()

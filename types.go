@@ -278,6 +278,14 @@ type Status struct {
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
 	// UnconfirmedBlocks counts local writes that no relay is known to hold, although another tablet may. It is 0 on a relay.
 	UnconfirmedBlocks uint64 `json:"unconfirmed_blocks"`
+	// UnreplicatedAttachmentBytes is the content of attachments that no relay is known to hold; on a relay, no other relay.
+	// PinnedAttachmentBytes includes what only one relay holds, if the dataset has several. WaitUntilCurrent waits for all of that.
+	UnreplicatedAttachmentBytes int64 `json:"unreplicated_attachment_bytes"`
+	PinnedAttachmentBytes       int64 `json:"pinned_attachment_bytes"`
+	// DamagedAttachments counts those that have failed a read, and are not yet fetched again.
+	DamagedAttachments int `json:"damaged_attachments"`
+	// AttachmentsRefused says that a relay has had no room for an attachment in the last 30 s.
+	AttachmentsRefused bool `json:"attachments_refused"`
 	// NoRelaySince is when a tablet that knows of relays lost its last route to one, or started without it. It is zero while it has a route.
 	NoRelaySince time.Time `json:"no_relay_since,omitzero"`
 	// StalledSeconds is how long the node has been connected without progress of the download or upload that it waits for.

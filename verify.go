@@ -15,6 +15,8 @@ type VerifyReport struct {
 	CheckedBlocks uint64 `json:"checked_blocks"`
 	// CheckedKeys counts the keys of the state, deleted ones included.
 	CheckedKeys uint64 `json:"checked_keys"`
+	// CheckedAttachments counts the intact attachments on this device.
+	CheckedAttachments uint64 `json:"checked_attachments"`
 	// DamagedBlocks counts the unreadable blocks, which the node then fetches from its peers.
 	DamagedBlocks uint64 `json:"damaged_blocks"`
 	ProblemCount  uint64 `json:"problem_count"`
@@ -34,6 +36,7 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 		report, err = nodes[i].verifyReplica(ctx)
 		err = n.nameDataset(nodes[i], err)
 		total.CheckedBlocks, total.CheckedKeys = total.CheckedBlocks+report.CheckedBlocks, total.CheckedKeys+report.CheckedKeys
+		total.CheckedAttachments += report.CheckedAttachments
 		total.DamagedBlocks, total.ProblemCount = total.DamagedBlocks+report.DamagedBlocks, total.ProblemCount+report.ProblemCount
 		for _, problem := range report.Problems[:min(len(report.Problems), maxListedProblems-len(total.Problems))] {
 			total.Problems = append(total.Problems, n.nameDataset(nodes[i], errors.New(problem)).Error())
@@ -53,13 +56,17 @@ func (n *Node) verifyReplica(ctx context.Context) (report VerifyReport, err erro
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()
 		result, err := n.store.Verify(ctx)
+		var attachmentCount uint64
+		if err == nil {
+			attachmentCount, err = n.attachments.Verify(ctx, result.AddProblem)
+		}
 		// The rebuild that the damage starts ends the verification, which has then found its problem.
 		if errors.Is(err, errRebuilding) {
 			result.AddProblem(n.store.WriteError())
 			err = nil
 		}
 		report = VerifyReport{
-			CheckedBlocks: result.BlockCount, CheckedKeys: result.KeyCount,
+			CheckedBlocks: result.BlockCount, CheckedKeys: result.KeyCount, CheckedAttachments: attachmentCount,
 			DamagedBlocks: result.DamagedCount, ProblemCount: result.ProblemCount, Problems: result.Problems,
 		}
 		return err

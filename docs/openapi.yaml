@@ -75,6 +75,49 @@ paths:
       parameters: *keyWriteParameters
       responses: *writeResponses
 
+  /v1/attachments/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: getAttachment
+      summary: Read the content of an attachment, which the node fetches if it lacks it
+      parameters:
+        - {name: version, in: query, description: A live version to read instead of the winner., schema: {type: string}}
+        - {name: Range, in: header, description: One range of bytes., schema: {type: string}}
+        - {name: If-Range, in: header, description: The version for which Range applies., schema: {type: string}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "200": &attachmentContent
+          description: The content, or with 206 its range. A failure in mid-stream aborts the response.
+          headers:
+            ETag: {required: true, description: The quoted version., schema: {type: string}}
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "206": *attachmentContent
+        "304": {description: The version matches If-None-Match.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "416": {$ref: "#/components/responses/Failure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putAttachment
+      summary: Store content outside the DAG, and write its reference as the value. wait=relay also waits for the content.
+      parameters: *keyWriteParameters
+      requestBody:
+        content:
+          application/octet-stream: {schema: {type: string, format: binary, maxLength: 104857600}}
+      responses: *writeResponses
+
   /v1/documents/{key}:
     parameters:
       - $ref: "#/components/parameters/Dataset"
@@ -629,6 +672,7 @@ paths:
                   ok: {type: boolean}
                   checked_blocks: {type: integer}
                   checked_keys: {type: integer}
+                  checked_attachments: {type: integer}
                   damaged_blocks: {type: integer}
                   problem_count: {type: integer}
                   problems: {type: array, maxItems: 100, items: {type: string}}
@@ -761,7 +805,7 @@ paths:
       security: *viewSecurity
       responses:
         "200":
-          description: The node's name and role, and for each dataset its name, access, health, lag_blocks and unreplicated_blocks.
+          description: The node's name and role, and for each dataset its name, access, health, lag_blocks, unreplicated_blocks and pinned_attachment_bytes.
           content:
             application/json:
               schema:
@@ -1058,7 +1102,7 @@ components:
             code:
               type: string
               enum: [invalid, not_relay, unauthorized, forbidden, not_found, unknown_dataset, unknown_path, method_not_allowed, cursor_expired, condition_failed,
-                     too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage, outcome_unknown]
+                     too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage, outcome_unknown, unavailable, invalid_range]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
             disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}
@@ -1280,6 +1324,10 @@ components:
               change_count: {type: integer}
         next_page: {type: string}
         is_history_truncated: {type: boolean}
+        attachments:
+          type: array
+          description: The attachments among the key itself, and the first 200 keys that start with it and a slash.
+          items: {type: object, required: [key, bytes], properties: {key: {type: string}, bytes: {type: integer}}}
         similar_keys: {type: array, items: {type: string}, description: Up to 20 keys that start with an absent one.}
     MemberText:
       type: object
@@ -1344,6 +1392,10 @@ components:
         snapshot_suspended: {type: boolean, description: No peer is continuing that download.}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
+        unreplicated_attachment_bytes: {type: integer, description: "Content of attachments that no relay is known to hold; on a relay, no other relay."}
+        pinned_attachment_bytes: {type: integer, description: "That, and the content that only one of several relays holds. /v1/until-current waits for it."}
+        attachments_refused: {type: boolean, description: A relay has had no room for an attachment in the last 30 s.}
+        damaged_attachments: {type: integer, description: Attachments that have failed a hash and are not yet repaired.}
         unconfirmed_blocks: {type: integer, description: "Local writes that no relay is known to hold, although another tablet may. It is 0 on a relay."}
         no_relay_since: {type: string, format: date-time, description: When a tablet lost its last route to a relay. It is absent while there is one.}
         stalled_seconds: {type: number, description: How long the node has been connected without progress of the transfer that it waits for.}

@@ -80,6 +80,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Liveness: slow links, idle links and dead connections](liveness.md)
 - [Real links](real-links.md)
 - [One transfer for content-addressed files](file-transfer.md)
+- [Attachments](attachments.md)
 - [Proxies and load balancers](proxies.md)
 - [Four stalls in dialling and discovery](dial-stalls.md)
 - [Credentials: handshake size, renewal and revocation](credentials.md)

@@ -152,6 +152,8 @@ func (n *Node) getStatus() dagkv.Status {
 		combined.LagBlocks += status.LagBlocks
 		combined.UnreplicatedBlocks += status.UnreplicatedBlocks
 		combined.UnconfirmedBlocks += status.UnconfirmedBlocks
+		combined.UnreplicatedAttachmentBytes += status.UnreplicatedAttachmentBytes
+		combined.PinnedAttachmentBytes += status.PinnedAttachmentBytes
 	}
 	return combined
 }

@@ -23,6 +23,8 @@ type Status struct {
 	UnreplicatedBlocks int64
 	// UnconfirmedBlocks counts the writes that no relay is known to have, although another tablet may.
 	UnconfirmedBlocks int64
+	// UnreplicatedAttachmentBytes is the content whose only copy is on this device. PinnedAttachmentBytes includes what awaits its second relay.
+	UnreplicatedAttachmentBytes, PinnedAttachmentBytes int64
 	// Progress is the part of the present catch-up that is done, from 0 to 1. SecondsLeft is -1 while it is unknown.
 	Progress, SecondsLeft float64
 }
@@ -35,6 +37,7 @@ func (n *Node) GetStatus() *Status {
 		IsReady:    status.State == dagkv.StateReady,
 		HealthCode: string(status.Health.Code), Severity: string(status.Health.Severity), Message: status.Health.Message, Action: status.Health.Action,
 		LagBlocks: int64(status.LagBlocks), UnreplicatedBlocks: int64(status.UnreplicatedBlocks), UnconfirmedBlocks: int64(status.UnconfirmedBlocks),
+		UnreplicatedAttachmentBytes: status.UnreplicatedAttachmentBytes, PinnedAttachmentBytes: status.PinnedAttachmentBytes,
 		Progress: status.Progress, SecondsLeft: status.SecondsLeft,
 	}
 }

@@ -90,7 +90,10 @@ func (n *Node) Apply(batch *Batch) (*WriteResult, error) {
 	if batch.failure != nil {
 		return nil, prefixErrorCode(batch.failure)
 	}
-	result, err := n.node.Apply(context.Background(), batch.operations)
+	return convertWriteResult(n.node.Apply(context.Background(), batch.operations))
+}
+
+func convertWriteResult(result dagkv.WriteResult, err error) (*WriteResult, error) {
 	if err != nil {
 		return nil, prefixErrorCode(err)
 	}

@@ -247,6 +247,13 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 }
 
 func (f *writeFlags) applyOperations(ctx context.Context, session *session, operations ...dagkv.Operation) error {
+	return f.runWrite(session, func(options ...client.Option) (dagkv.WriteResult, error) {
+		return session.Apply(ctx, operations, options...)
+	})
+}
+
+// runWrite calls write with the options of the flags, and prints its result.
+func (f *writeFlags) runWrite(session *session, write func(...client.Option) (dagkv.WriteResult, error)) error {
 	var options []client.Option
 	switch f.wait {
 	case "":
@@ -258,7 +265,7 @@ func (f *writeFlags) applyOperations(ctx context.Context, session *session, oper
 	if f.timeout != 0 {
 		options = append(options, client.WithTimeout(f.timeout))
 	}
-	result, err := session.Apply(ctx, operations, options...)
+	result, err := write(options...)
 	if isOutcomeUnknown(err) {
 		return fmt.Errorf("%w; the write may have been saved", err)
 	}

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -20,10 +22,17 @@ func newGetCommand() *cobra.Command {
 	buildOptions := addReadFlags(command)
 	asDocument := command.Flags().Bool("document", false, "require a JSON object, and print it compactly")
 	listsConflicts := command.Flags().Bool("conflicts", false, "print the document with the edits that are not part of it, as JSON")
+	isAttachment := command.Flags().Bool("attachment", false, "print the content of an attachment, which the node fetches if it lacks it")
 	isRaw := addRawFlag(command)
 	command.MarkFlagsMutuallyExclusive("raw", "document")
 	command.MarkFlagsMutuallyExclusive("raw", "conflicts")
+	for _, name := range []string{"raw", "document", "conflicts"} {
+		command.MarkFlagsMutuallyExclusive("attachment", name)
+	}
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		if *isAttachment {
+			return printAttachment(ctx, session, buildOptions())
+		}
 		if *asDocument || *listsConflicts {
 			return printDocument(ctx, session, *listsConflicts, buildOptions())
 		}
@@ -49,6 +58,19 @@ func newGetCommand() *cobra.Command {
 		_, err = session.output.Write(value)
 		return err
 	})
+}
+
+func printAttachment(ctx context.Context, session *session, options []client.Option) error {
+	if session.output.isTerminal || session.output.asJSON {
+		return errors.New("--attachment prints the exact bytes; redirect standard output to a file, and omit --json")
+	}
+	content, err := session.OpenAttachment(ctx, session.arguments[0], options...)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = io.Copy(session.output, content)
+	return err
 }
 
 // warnOfConflicts takes a nil value for a deleted key.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
 )
 
 func newPutCommand() *cobra.Command {
@@ -20,15 +21,34 @@ func newPutCommand() *cobra.Command {
 	}
 	var operation dagkv.Operation
 	valueFile := command.Flags().String("file", standardStream, "read the value from this `file`")
+	attachmentFile := command.Flags().String("attachment", "", "store this `file` of up to 100 MiB as an attachment; - is standard input")
+	command.MarkFlagsMutuallyExclusive("attachment", "file")
 	command.Flags().BoolVar(&operation.IfAbsent, "if-absent", false, "write only if the key has no value on the node")
 	addVersionConditions(command, &operation)
 	flags := addWriteFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) (err error) {
 		operation.Key = session.arguments[0]
+		if command.Flags().Changed("attachment") {
+			return putAttachment(ctx, session, flags, operation, *attachmentFile)
+		}
 		if operation.Value, err = readValueArgument(ctx, command, session.arguments, *valueFile); err != nil {
 			return err
 		}
 		return flags.applyOperations(ctx, session, operation)
+	})
+}
+
+func putAttachment(ctx context.Context, session *session, flags *writeFlags, operation dagkv.Operation, path string) error {
+	if len(session.arguments) > 1 {
+		return errors.New("pass either VALUE or --attachment, not both")
+	}
+	return readInput(ctx, path, func(input io.Reader, sizeBytes int64) error {
+		if sizeBytes > dagkv.MaxAttachmentBytes {
+			return fmt.Errorf("%w: %s exceeds %d bytes", dagkv.ErrTooLarge, path, dagkv.MaxAttachmentBytes)
+		}
+		return flags.runWrite(session, func(options ...client.Option) (dagkv.WriteResult, error) {
+			return session.ApplyAttachment(ctx, operation, input, options...)
+		})
 	})
 }
 

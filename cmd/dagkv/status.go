@@ -183,6 +183,9 @@ func printStatusDetails(output io.Writer, dataset string, status dagkv.Status) e
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
 	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated, %d unconfirmed",
 		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks, status.UnconfirmedBlocks))
+	if status.PinnedAttachmentBytes > 0 || status.DamagedAttachments > 0 {
+		printRow("Attachments", fmt.Sprintf("%d bytes pinned, %d unreplicated; %d damaged", status.PinnedAttachmentBytes, status.UnreplicatedAttachmentBytes, status.DamagedAttachments))
+	}
 	printRow("Sync", fmt.Sprintf("%s, about %d packets in the last minute", status.SyncMode, status.PacketsPerMinute))
 	if len(status.Peers) > 0 {
 		printRow()

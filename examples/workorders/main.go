@@ -68,7 +68,11 @@ func runScenario() error {
 		return err
 	}
 	fmt.Println("5. The tablet lists Ana's orders again.")
-	return printOrders(ctx, pair.Technician, mine, confirmed.Position)
+	if err := printOrders(ctx, pair.Technician, mine, confirmed.Position); err != nil {
+		return err
+	}
+	fmt.Println("6. Ana attaches a photo to 1042. Once the relay has it, the dispatcher lists and reads it.")
+	return exchangePhoto(ctx, pair.Technician, pair.Dispatcher, "1042")
 }
 
 // patchOrders returns the position of the last write.

@@ -18,4 +18,6 @@ func Example() {
 	// 5. The tablet lists Ana's orders again.
 	//    1042 Noisy fan: urgent, completed, 55 minutes
 	//    1044 No heating: normal, assigned, 0 minutes
+	// 6. Ana attaches a photo to 1042. Once the relay has it, the dispatcher lists and reads it.
+	//    orders/1042/fan.jpg: 2500000 bytes
 }

@@ -147,15 +147,24 @@ func (e *Exchange) openDownload(store *Store, ref Ref) (d *download, err error) 
 	d.file, d.resumeOffset = d.partial.File, d.partial.getResumeOffset()
 	d.partial.isSynced = make([]bool, len(isVerified))
 	d.resetSegments(isVerified)
-	d.status.Err = d.admitRest(d.status)
+	d.status.Err = d.admitRest()
 	return d, nil
 }
 
-func (d *download) admitRest(status Status) error {
-	if status.ReceivedBytes == d.file.ref.Size {
+// admitRest asks for the room that the other running downloads still need too. It takes Exchange.mutex itself.
+func (d *download) admitRest() error {
+	d.exchange.mutex.Lock()
+	ownBytes, otherBytes := d.file.ref.Size-d.status.ReceivedBytes, int64(0)
+	for _, other := range d.exchange.downloads {
+		if other != d && other.status.Err == nil {
+			otherBytes += other.file.ref.Size - other.status.ReceivedBytes
+		}
+	}
+	d.exchange.mutex.Unlock()
+	if ownBytes == 0 {
 		return nil
 	}
-	return d.file.store.admit(d.file.ref.GetStoredSize() - status.ReceivedBytes)
+	return d.file.store.admit(ownBytes + otherBytes)
 }
 
 func (d *download) resetSegments(isVerified []bool) {
@@ -309,6 +318,11 @@ func (h *Download) NewReader(ctx context.Context, timeout time.Duration) *io.Sec
 // Wait returns once the file is complete. It returns ErrUnavailable or Status.Err once that state has lasted for timeout.
 func (h *Download) Wait(ctx context.Context, timeout time.Duration) error {
 	return h.waitUntil(ctx, timeout, func() bool { return false })
+}
+
+// WaitForStart is Wait for the hash list only, which shows that a peer has had the file.
+func (h *Download) WaitForStart(ctx context.Context, timeout time.Duration) error {
+	return h.waitUntil(ctx, timeout, func() bool { return h.shared.isVerified[h.shared.file.ref.getListSegment()] })
 }
 
 // waitUntil calls isDone under Exchange.mutex, while the download is incomplete.

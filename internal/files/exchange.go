@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -16,6 +17,7 @@ const syncBytes = 8 << 20
 // Exchange has the downloads and the peers of one replica. It is safe for concurrent use.
 type Exchange struct {
 	flushRequests chan struct{}
+	sentBytes     atomic.Uint64
 
 	// mutex guards the rest, and the control state of each download and peer. Its holder never uses the disk.
 	mutex  sync.Mutex
@@ -46,6 +48,16 @@ func (e *Exchange) SetUpstream(name string) {
 	defer e.mutex.Unlock()
 	e.upstreamName = name
 }
+
+// GetUpstream returns the last argument of SetUpstream.
+func (e *Exchange) GetUpstream() string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.upstreamName
+}
+
+// CountSentBytes returns how much of its files the exchange has read for peers.
+func (e *Exchange) CountSentBytes() uint64 { return e.sentBytes.Load() }
 
 // Tick retries, and leaves slow senders. Call it several times a second. It does not use the disk.
 func (e *Exchange) Tick(now time.Time) {
@@ -130,7 +142,7 @@ func (d *download) flush(now time.Time) {
 	} else if d.partial.isSynced = isVerified; hasAllBytes {
 		err = d.partial.commit()
 	} else {
-		err = d.admitRest(status)
+		err = d.admitRest()
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -426,3 +426,35 @@ func TestConcurrentReadersFollowDownloadsAcrossCuts(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestFileIsAbsentUntilItsNameIsDurable(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	content := network.makeContent(1000)
+	relay, tablet := network.addNode("relay", content), network.addNode("tablet")
+	network.connect(tablet, relay, fastLink)
+	download := tablet.fetch(content)
+	tablet.failsOperation = func(operation errorfs.Op) bool { return operation.Path == tablet.store.directory }
+	if network.runFor(time.Second); download.GetStatus().Err == nil || tablet.store.Has(ComputeRef(content)) {
+		t.Fatalf("status = %+v", download.GetStatus())
+	}
+	tablet.failsOperation = nil
+	network.runUntilComplete(5*time.Second, download)
+	tablet.crash(0)
+	tablet.expectContent(content)
+}
+
+func TestAdmissionCountsTheOtherDownloads(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	tablet := network.addNode("tablet")
+	tablet.store.admit = func(byteCount int64) error {
+		if byteCount > 250_000 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	for i := range 3 {
+		if err := tablet.fetch(network.makeContent(100_000)).GetStatus().Err; (err != nil) != (i == 2) {
+			t.Errorf("download %d has the error %v", i, err)
+		}
+	}
+}

@@ -68,7 +68,7 @@ func (f *File) readSegment(segment int, list, buffer []byte) ([]byte, error) {
 // recordDamage marks the file if err is ErrDamaged, and returns err.
 func (f *File) recordDamage(err error) error {
 	if errors.Is(err, ErrDamaged) {
-		f.store.setDamaged(f.ref, true)
+		f.store.setFlaw(f.ref, flawDamaged)
 	}
 	return err
 }

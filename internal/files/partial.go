@@ -43,7 +43,7 @@ func (s *Store) openPartial(ref Ref) (_ *partialFile, isVerified []bool, err err
 	}
 	p := &partialFile{File: &File{store: s, ref: ref}, hasFinalName: err == nil}
 	if p.hasFinalName {
-		s.setDamaged(ref, true)
+		s.setFlaw(ref, flawDamaged)
 	} else {
 		path += partialSuffix
 	}
@@ -153,11 +153,15 @@ func (p *partialFile) write(senderName string, offset int64, data []byte) (write
 // commit durably gives the verified and synced file its final name.
 func (p *partialFile) commit() error {
 	if path := p.store.GetPath(p.ref); !p.hasFinalName {
+		p.store.setFlaw(p.ref, flawUnsynced)
 		if err := p.store.fs.Rename(path+partialSuffix, path); err != nil {
 			return err
 		}
 		p.hasFinalName = true
 	}
-	p.store.setDamaged(p.ref, false)
-	return p.store.Sync()
+	err := p.store.Sync()
+	if err == nil {
+		p.store.setFlaw(p.ref, flawNone)
+	}
+	return err
 }

@@ -51,6 +51,7 @@ func (p *Peer) ReadReply(maxBytes int) (frame []byte, more bool) {
 		frame = make([]byte, 1+count)
 		frame[0] = wire.GetKind((*wire.FileData)(nil))
 		err = p.served.recordDamage(p.served.readStored(frame[1:], int64(m.Offset)))
+		e.sentBytes.Add(count)
 		m.Offset, m.Length = m.Offset+count, m.Length-count
 	}
 	if err != nil && !m.IsDamageReport {

@@ -20,24 +20,36 @@ const (
 	// partialSuffix ends the name of a file until its download is complete and durable.
 	partialSuffix = ".part"
 	// temporaryPrefix begins the name of a Writer's file.
-	temporaryPrefix = "tmp-"
+	temporaryPrefix = "unfinished-write-"
 	// admissionBytes is how much a Writer writes between two checks of the free space.
 	admissionBytes = 1 << 20
 )
 
+// writerCount names the files of Writers, one of which may outlive its Store.
+var writerCount atomic.Uint64
+
+type flaw int
+
+const (
+	flawNone flaw = iota
+	flawDamaged
+	// flawUnsynced lasts from the rename of a download to the fsync of its directory.
+	flawUnsynced
+)
+
 // Store is a directory of files, each named by its Ref. Its owner decides which ones to keep. It is safe for concurrent use.
 type Store struct {
-	fs          vfs.FS
-	directory   string
-	admit       func(byteCount int64) error
-	writerCount atomic.Uint64
+	fs        vfs.FS
+	directory string
+	admit     func(byteCount int64) error
 
 	// downloadMutex is held while a download opens or closes its file, and during a removal.
 	downloadMutex sync.Mutex
 	downloads     map[Ref]*download
 
-	damageMutex sync.Mutex
-	damaged     map[Ref]bool
+	// flawMutex guards flaws, which has the files that have their final name and must not be relied on.
+	flawMutex sync.Mutex
+	flaws     map[Ref]flaw
 }
 
 // OpenStore removes what interrupted Writers have left in directory, which need not exist.
@@ -46,7 +58,7 @@ func OpenStore(fileSystem vfs.FS, directory string, admit func(byteCount int64) 
 	if admit == nil {
 		admit = func(int64) error { return nil }
 	}
-	s := &Store{fs: fileSystem, directory: directory, admit: admit, downloads: make(map[Ref]*download), damaged: make(map[Ref]bool)}
+	s := &Store{fs: fileSystem, directory: directory, admit: admit, downloads: make(map[Ref]*download), flaws: make(map[Ref]flaw)}
 	names, err := s.listNames()
 	for _, name := range names {
 		if strings.HasPrefix(name, temporaryPrefix) {
@@ -72,10 +84,10 @@ func ignoreAbsence(err error) error {
 // GetPath returns the path of the complete file.
 func (s *Store) GetPath(ref Ref) string { return s.fs.PathJoin(s.directory, ref.String()) }
 
-// Has reports whether the file is complete, and not known to be damaged. It uses the disk.
+// Has reports whether the file is complete and durable, and not known to be damaged. It uses the disk.
 func (s *Store) Has(ref Ref) bool {
 	info, err := s.fs.Stat(s.GetPath(ref))
-	return err == nil && info.Size() == ref.GetStoredSize() && !s.IsDamaged(ref)
+	return err == nil && info.Size() == ref.GetStoredSize() && s.getFlaw(ref) == flawNone
 }
 
 // Entry is a file in a Store.
@@ -105,9 +117,28 @@ func (s *Store) Remove(ref Ref) error {
 	}
 	err := errors.Join(ignoreAbsence(s.fs.Remove(s.GetPath(ref))), ignoreAbsence(s.fs.Remove(s.GetPath(ref)+partialSuffix)))
 	if err == nil {
-		s.setDamaged(ref, false)
+		s.setFlaw(ref, flawNone)
 	}
 	return err
+}
+
+// Move gives the complete file to destination, which is on the same file system. After a crash it is in either store.
+func (s *Store) Move(ref Ref, destination *Store) error {
+	s.downloadMutex.Lock()
+	defer s.downloadMutex.Unlock()
+	if d := s.downloads[ref]; d != nil && !d.isComplete.Load() {
+		return ErrInUse
+	}
+	if err := fileutil.MakeDirectory(s.fs, destination.directory); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(s.GetPath(ref), destination.GetPath(ref)); err != nil {
+		return err
+	}
+	destination.setFlaw(ref, s.getFlaw(ref))
+	s.setFlaw(ref, flawNone)
+	_ = destination.Sync() // The move cannot be undone, and a journaling file system needs no fsync to keep one of the names.
+	return nil
 }
 
 // Sync makes the names of the files, and their removals, durable.
@@ -126,26 +157,27 @@ func (s *Store) Verify(ref Ref) error {
 }
 
 // IsDamaged reports whether a read of this process has found damage in the file, which is not yet repaired.
-func (s *Store) IsDamaged(ref Ref) bool {
-	s.damageMutex.Lock()
-	defer s.damageMutex.Unlock()
-	return s.damaged[ref]
-}
+func (s *Store) IsDamaged(ref Ref) bool { return s.getFlaw(ref) == flawDamaged }
 
 // ListDamaged returns the files for which IsDamaged holds, in the order of their IDs.
 func (s *Store) ListDamaged() []Ref {
-	s.damageMutex.Lock()
-	defer s.damageMutex.Unlock()
-	return slices.SortedFunc(maps.Keys(s.damaged), func(a, b Ref) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	s.flawMutex.Lock()
+	defer s.flawMutex.Unlock()
+	refs := slices.SortedFunc(maps.Keys(s.flaws), func(a, b Ref) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	return slices.DeleteFunc(refs, func(ref Ref) bool { return s.flaws[ref] != flawDamaged })
 }
 
-func (s *Store) setDamaged(ref Ref, isDamaged bool) {
-	s.damageMutex.Lock()
-	defer s.damageMutex.Unlock()
-	if isDamaged {
-		s.damaged[ref] = true
-	} else {
-		delete(s.damaged, ref)
+func (s *Store) getFlaw(ref Ref) flaw {
+	s.flawMutex.Lock()
+	defer s.flawMutex.Unlock()
+	return s.flaws[ref]
+}
+
+func (s *Store) setFlaw(ref Ref, value flaw) {
+	s.flawMutex.Lock()
+	defer s.flawMutex.Unlock()
+	if s.flaws[ref] = value; value == flawNone {
+		delete(s.flaws, ref)
 	}
 }
 
@@ -176,7 +208,7 @@ func (s *Store) Create() (*Writer, error) {
 	if err := fileutil.MakeDirectory(s.fs, s.directory); err != nil {
 		return nil, err
 	}
-	path := s.fs.PathJoin(s.directory, fmt.Sprint(temporaryPrefix, s.writerCount.Add(1)))
+	path := s.fs.PathJoin(s.directory, fmt.Sprint(temporaryPrefix, writerCount.Add(1)))
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -201,20 +233,22 @@ func (w *Writer) Write(data []byte) (count int, err error) {
 	return count, w.err
 }
 
-// GetRef returns the name of the content. No Write may follow.
-func (w *Writer) GetRef() Ref { return w.builder.finish() }
+// Sync does the slow part of Commit in advance.
+func (w *Writer) Sync() error {
+	if w.err == nil {
+		w.err = w.file.Sync()
+	}
+	return w.err
+}
 
 // Commit makes the file durable under its name, in place of any earlier copy.
 func (w *Writer) Commit() (Ref, error) {
 	defer w.Abort()
-	ref := w.GetRef()
+	ref := w.builder.finish()
 	if w.err == nil {
 		_, w.err = w.file.WriteAt(w.builder.list, ref.Size)
 	}
-	if w.err == nil {
-		w.err = w.file.Sync()
-	}
-	if w.err == nil {
+	if w.Sync() == nil {
 		w.err = w.store.fs.Rename(w.path, w.store.GetPath(ref))
 	}
 	if w.err == nil {
@@ -223,7 +257,7 @@ func (w *Writer) Commit() (Ref, error) {
 	if w.err != nil {
 		return Ref{}, w.err
 	}
-	w.store.setDamaged(ref, false)
+	w.store.setFlaw(ref, flawNone)
 	return ref, nil
 }
 

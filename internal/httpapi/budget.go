@@ -41,7 +41,7 @@ type limits struct {
 	readCount int64
 	// streamCount bounds scans and long lists of versions.
 	streamCount int64
-	// bodyBudgetBytes is shared by the bodies of puts and batches. Responses with values have a second budget of that size.
+	// bodyBudgetBytes is shared by the bodies of puts and batches. Responses with values have a second budget of that size, and attachments a third.
 	bodyBudgetBytes int64
 	// retainedBytes is shared by the results of batches that wait for a relay, and by the parsed cursors of change feeds.
 	retainedBytes int64
@@ -57,6 +57,8 @@ type budgets struct {
 	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots, lookupSlots *budget.Pool
 	// retainedBudget is held during waits without a bound, so no request waits for it.
 	retainedBudget *budget.Pool
+	// attachmentBudget is separate because a transfer may wait for a slow peer.
+	attachmentBudget *budget.Pool
 	// profileSlots is separate so that an overloaded node can be profiled.
 	profileSlots                        *budget.Pool
 	evictionCount                       atomic.Int64
@@ -74,7 +76,7 @@ func newBudgets(limits limits) *budgets {
 		requestBudget: newPool(limits.bodyBudgetBytes), responseBudget: newPool(limits.bodyBudgetBytes),
 		streamBudget: newPool(limits.streamCount * streamReservationBytes), retainedBudget: newPool(limits.retainedBytes),
 		importSlots: newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
-		lookupSlots:  newPool(limits.maintenanceCount),
+		lookupSlots: newPool(limits.maintenanceCount), attachmentBudget: newBulkPool(limits.bodyBudgetBytes),
 		waitingSlots: semaphore.NewWeighted(limits.waitingCount), queueSlots: semaphore.NewWeighted(limits.queuedCount),
 		readSlots: semaphore.NewWeighted(limits.readCount),
 	}

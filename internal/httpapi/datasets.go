@@ -68,11 +68,12 @@ func (s *Server) handleListDatasets(x *exchange) error {
 
 // datasetSummary is what the status page polls. It omits the peers and the counters, which take megabytes for hundreds of datasets.
 type datasetSummary struct {
-	Name               string       `json:"name"`
-	Access             dagkv.Access `json:"access"`
-	Health             dagkv.Health `json:"health"`
-	LagBlocks          uint64       `json:"lag_blocks"`
-	UnreplicatedBlocks uint64       `json:"unreplicated_blocks"`
+	Name                  string       `json:"name"`
+	Access                dagkv.Access `json:"access"`
+	Health                dagkv.Health `json:"health"`
+	LagBlocks             uint64       `json:"lag_blocks"`
+	UnreplicatedBlocks    uint64       `json:"unreplicated_blocks"`
+	PinnedAttachmentBytes int64        `json:"pinned_attachment_bytes"`
 }
 
 func (s *Server) handleDatasetSummary(x *exchange) error {
@@ -84,7 +85,7 @@ func (s *Server) handleDatasetSummary(x *exchange) error {
 	datasets := s.listDatasetStatuses(x.authorization.Token)
 	for i := range datasets {
 		held := &datasets[i]
-		response.Datasets = append(response.Datasets, datasetSummary{held.Name, held.Access, held.Status.Health, held.Status.LagBlocks, held.Status.UnreplicatedBlocks})
+		response.Datasets = append(response.Datasets, datasetSummary{held.Name, held.Access, held.Status.Health, held.Status.LagBlocks, held.Status.UnreplicatedBlocks, held.Status.PinnedAttachmentBytes})
 	}
 	return x.writeJSON(response)
 }

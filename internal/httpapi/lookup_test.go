@@ -130,6 +130,9 @@ func TestStatusPageLooksUpARecord(t *testing.T) {
 	const key, note = "orders/1042", "Replaced the valve.\n<img src=x onerror=alert(1)> <b>urgent</b>"
 	relay := startWithConflictingOrder(t, key, note, 120)
 	secret := relay.createToken("dispatcher", dagkv.TokenRead)
+	for _, attachmentKey := range []string{key + "/before.jpg", key + "7/other.jpg"} {
+		relay.expectStatus(200, "PUT /v1/attachments/"+attachmentKey, strings.Repeat("x", 2500))
+	}
 
 	// The link of dagkv status lists conflicts, and shows no value.
 	requireNoError(t, chromedp.Do(browser, chromedp.EmulateViewport(1200, 900), chromedp.Navigate(relay.Client.StatusPageURL())))
@@ -143,6 +146,11 @@ func TestStatusPageLooksUpARecord(t *testing.T) {
 	waitForText(browser, t, "#record-members", "9007199254740993")
 	waitForText(browser, t, "#record-members", note)
 	waitForText(browser, t, "#record-history", `status "assigned" → "completed"`)
+	waitForText(browser, t, "#record-attachments tbody", key+"/before.jpg\t2.5 kB")
+	expectEqual(t, countElements(browser, t, "#record-attachments tbody tr"), 1)
+	evaluateScript[bool](browser, t, "HTMLAnchorElement.prototype.click = () => {}, true") // The test writes no file.
+	clickElement(browser, t, "#record-attachments td button")
+	waitForText(browser, t, "#lookup-message", "Saved orders-1042-before.jpg")
 	expectEqual(t, countElements(browser, t, "img, b"), 0)
 	expectEqual(t, evaluateScript[bool](browser, t, fmt.Sprintf("location.href.includes(%q)", secret)), false)
 	evaluateScript[bool](browser, t, "scrollTo(0, 0), true")

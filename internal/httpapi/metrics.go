@@ -129,6 +129,8 @@ func emitStatusMetrics(emit emitFunc, status *dagkv.Status) {
 	emit("staged_blocks_skipped_total", "Skipped blocks that were staged.", float64(status.Counters.StagedBlocksSkipped), nil)
 	emit("snapshots_installed_total", "Snapshots installed since the start.", float64(status.Counters.SnapshotsInstalled), nil)
 	emit("unreplicated_blocks", "Local writes that no peer is known to hold.", float64(status.UnreplicatedBlocks), nil)
+	emit("unreplicated_attachment_bytes", "Content of attachments whose only known copy is on this node.", float64(status.UnreplicatedAttachmentBytes), nil)
+	emit("pinned_attachment_bytes", "Content of attachments that this node keeps until two relays have it.", float64(status.PinnedAttachmentBytes), nil)
 	emit("unconfirmed_blocks", "Local writes that no relay is known to hold.", float64(status.UnconfirmedBlocks), nil)
 	emit("lag_blocks", "Estimated blocks that connected peers have and this node lacks.", float64(status.LagBlocks), nil)
 	emit("blocks_received_total", "Blocks received from peers.", float64(status.Counters.BlocksReceived), nil)

@@ -94,15 +94,23 @@ func (s *Server) handleGet(x *exchange) error {
 
 // writeIfConditionsHold answers a read of the entity with the unquoted ETag tag.
 func (x *exchange) writeIfConditionsHold(key string, tag dagkv.Version, contentType string, body []byte) error {
+	isAnswered, err := x.checkReadConditions(key, tag)
+	if !isAnswered && err == nil {
+		x.writeBody(http.StatusOK, contentType, body)
+	}
+	return err
+}
+
+// checkReadConditions sends 304 if the client has the entity.
+func (x *exchange) checkReadConditions(key string, tag dagkv.Version) (isAnswered bool, err error) {
 	if tags := parseEntityTags(x.request, "If-Match"); tags != nil && !slices.Contains(tags, "*") && !containsVersion(tags, tag) {
-		return newVersionMismatchError(key, tag)
+		return false, newVersionMismatchError(key, tag)
 	}
 	if tags := parseEntityTags(x.request, "If-None-Match"); slices.Contains(tags, "*") || containsVersion(removeWeakPrefixes(tags), tag) {
 		x.WriteHeader(http.StatusNotModified)
-		return nil
+		return true, nil
 	}
-	x.writeBody(http.StatusOK, contentType, body)
-	return nil
+	return false, nil
 }
 
 // parseEntityTags returns the elements of a conditional header, or nil when the header is absent.

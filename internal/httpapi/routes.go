@@ -68,6 +68,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/documents/{key}", ofDataset, methods{get: {read, s.handleGetDocument}, patch: {write, s.handlePatchDocument}},
 			append([]string{"wait", "rank", "add", "replace", "versions", "conflicts"}, ticketParameters...)},
 		{"/v1/documents", ofDataset, methods{get: {read, s.withStreamLease(s.handleScanDocuments)}}, scanParameters},
+		{"/v1/attachments/{key}", ofDataset, methods{get: {read, s.handleGetAttachment}, put: {write, s.handlePutAttachment}}, append([]string{"version"}, writeParameters...)},
 		{"/v1/versions/{key}", ofDataset, methods{get: {read, s.handleVersions}}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", ofDataset, methods{get: {read, s.withStreamLease(s.handleConflicts)}}, scanParameters},
 		{"/v1/staged", ofDataset, methods{get: {read, s.withMaintenanceSlot(s.handleStaged)}, remove: {admin, s.withMaintenanceSlot(s.handleDropStaged)}}, nil},

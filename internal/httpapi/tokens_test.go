@@ -32,10 +32,10 @@ var expectedEndpoints = map[dagkv.TokenAccess][]string{
 		"GET /v1/datasets", "GET /v1/status/datasets",
 	},
 	dagkv.TokenRead: {
-		"GET /v1/kv/{key}", "GET /v1/kv", "GET /v1/documents/{key}", "GET /v1/documents", "GET /v1/versions/{key}", "GET /v1/conflicts", "GET /v1/staged", "GET /v1/watch",
+		"GET /v1/attachments/{key}", "GET /v1/kv/{key}", "GET /v1/kv", "GET /v1/documents/{key}", "GET /v1/documents", "GET /v1/versions/{key}", "GET /v1/conflicts", "GET /v1/staged", "GET /v1/watch",
 		"GET /v1/changes", "POST /v1/changes", "GET /v1/history/{key}", "GET /v1/history", "GET /v1/status/conflicts", "GET /v1/status/record",
 	},
-	dagkv.TokenWrite: {"PUT /v1/kv/{key}", "DELETE /v1/kv/{key}", "PATCH /v1/documents/{key}", "POST /v1/batch", "POST /v1/import", "GET /v1/ticket", "POST /v1/revert"},
+	dagkv.TokenWrite: {"PUT /v1/attachments/{key}", "PUT /v1/kv/{key}", "DELETE /v1/kv/{key}", "PATCH /v1/documents/{key}", "POST /v1/batch", "POST /v1/import", "GET /v1/ticket", "POST /v1/revert"},
 	dagkv.TokenAdmin: {
 		"DELETE /v1/staged", "POST /v1/acknowledge-loss", "POST /v1/force-ready", "POST /v1/verify", "GET /v1/backup", "POST /v1/history", "GET /v1/revocations",
 		"POST /v1/revocations", "PUT /v1/sync-mode", "POST /v1/network-changed", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/{name}",

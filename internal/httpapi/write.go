@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/defect"
@@ -119,24 +120,31 @@ const resultBytesPerOperation = 128
 
 type operationDecoder func(body io.Reader) ([]dagkv.Operation, error)
 
-// serveWrite validates the parameters before it writes, so that a 400 means that nothing was saved.
+// writeParameters are those of any write of keys. timeout limits the wait for a relay.
+type writeParameters struct {
+	waitsForRelay bool
+	timeout       time.Duration
+	start         remotecall.Start
+}
+
+// parseWriteParameters precedes the write, so that a 400 means that nothing was saved.
+func (x *exchange) parseWriteParameters() (parameters writeParameters, err error) {
+	if parameters.waitsForRelay = x.query.Has("wait"); parameters.waitsForRelay && x.query.Get("wait") != "relay" {
+		return parameters, protocol.Errorf(dagkv.ErrInvalid, "wait=%.40q is not supported; the only value is relay", x.query.Get("wait"))
+	}
+	if parameters.timeout, err = x.parseTimeout(math.MaxInt64); err != nil {
+		return parameters, err
+	}
+	if parameters.start, err = x.parseStart(remotecall.DefaultGracePeriod); err == nil && parameters.waitsForRelay {
+		err = x.admitWait()
+	}
+	return parameters, err
+}
+
 func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decode operationDecoder) error {
-	wait := x.query.Get("wait")
-	if x.query.Has("wait") && wait != "relay" {
-		return protocol.Errorf(dagkv.ErrInvalid, "wait=%.40q is not supported; the only value is relay", wait)
-	}
-	timeout, err := x.parseTimeout(math.MaxInt64)
+	parameters, err := x.parseWriteParameters()
 	if err != nil {
 		return err
-	}
-	start, err := x.parseStart(remotecall.DefaultGracePeriod)
-	if err != nil {
-		return err
-	}
-	if wait != "" {
-		if err := x.admitWait(); err != nil {
-			return err
-		}
 	}
 	body, err := x.openBody(maxBodyBytes, bodyIdleTimeout)
 	if err != nil {
@@ -150,27 +158,32 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	defer lease.Release()
 	operations, err := decode(body)
 	resultBytes := int64(len(operations)) * resultBytesPerOperation
-	if err == nil && wait != "" {
+	if err == nil && parameters.waitsForRelay {
 		err = x.admitRetained(resultBytes)
 	}
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.newCommitContext(remotecall.WithStart(x.request.Context(), start))
+	ctx, cancel := x.newCommitContext(remotecall.WithStart(x.request.Context(), parameters.start))
 	defer cancel()
 	result, err := x.node.Apply(ctx, operations)
 	x.Header().Set(protocol.TicketHeader, x.node.IssueTicket().String())
 	if err != nil {
 		return err
 	}
-	if wait != "" || resultBytes <= unbudgetedBodyBytes {
+	if parameters.waitsForRelay || resultBytes <= unbudgetedBodyBytes {
 		lease.Release()
 	} else if lease != nil {
 		lease.Resize(resultBytes)
 	}
+	return s.finishWrite(x, parameters, result, func(ctx context.Context) error { return x.node.WaitForRelay(ctx, result.Block) })
+}
+
+// finishWrite responds to a write that is saved.
+func (s *Server) finishWrite(x *exchange, parameters writeParameters, result dagkv.WriteResult, waitForRelay func(context.Context) error) error {
 	response := protocol.NewWriteResponse(result, x.request.Method == http.MethodPost)
-	if wait != "" {
-		if err := s.waitWithTimeout(x, timeout, func(ctx context.Context) error { return x.node.WaitForRelay(ctx, result.Block) }); err != nil {
+	if parameters.waitsForRelay {
+		if err := s.waitWithTimeout(x, parameters.timeout, waitForRelay); err != nil {
 			failure := protocol.Errorf(err, "block %s is saved here and will replicate, but no relay has confirmed it: %s", result.Block, err)
 			failure.SetWrite(response)
 			return failure

@@ -212,6 +212,12 @@ func (s *Store) AdmitRemoteBytes(byteCount, claimedBytes int64, limit SpaceLevel
 	return err
 }
 
+// AdmitFileBytes returns ErrDiskFull if byteCount bytes outside the store would start the level limit. They are not claimed.
+func (s *Store) AdmitFileBytes(byteCount int64, limit SpaceLevel) error {
+	s.MeasureSpace()
+	return s.requireSpace(byteCount+s.getClaimedBytes(), limit)
+}
+
 // requireSpace returns ErrDiskFull if byteCount more bytes would start the level limit.
 // It trusts the last measurement only while space is ample, since another program may be filling the disk.
 func (s *Store) requireSpace(byteCount int64, limit SpaceLevel) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/files"
@@ -106,6 +107,7 @@ type Replica struct {
 	partials     *transfer.PartialSet
 	dictionaries pack.DictionarySet
 	files        *files.Exchange
+	attachments  *attachment.Service
 
 	totals totals
 	ticked tickSignal

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/schedule"
@@ -67,6 +68,8 @@ type Session struct {
 	unmeasuredTail store.Range
 	receiver       *transfer.Receiver
 	files          *files.Peer
+	// attachments is nil before the hello, and on a replica without that service. Handle owns it.
+	attachments *attachment.Peer
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -154,6 +157,9 @@ func (s *Session) Close(now time.Time) {
 	s.sender.Close()
 	s.saveConnectionSize()
 	s.files.Close(now)
+	if s.attachments != nil {
+		s.attachments.Close()
+	}
 	s.saveDownload()
 	s.closeSnapshot(now)
 	r := s.replica
@@ -340,6 +346,10 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return nil
 	case *wire.FileRequest, *wire.FileData, *wire.FileRefused:
 		return s.files.Handle(now, m)
+	case *wire.AttachmentQuery, *wire.AttachmentAnswer, *wire.AttachmentChange:
+		if s.attachments != nil {
+			return s.attachments.Handle(m)
+		}
 	}
 	r := s.replica
 	r.mutex.Lock()
@@ -363,6 +373,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		if err = s.checkDataset(); err == nil {
 			s.recordHello(now)
 			s.replica.resumeFill(now)
+			s.startAttachments()
 		}
 	case *wire.CountRequest:
 		s.handleCountRequest(m)

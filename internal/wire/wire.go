@@ -66,6 +66,9 @@ var messageTypes = [256]Message{
 	60: new(FileRequest),
 	61: new(FileData),
 	62: new(FileRefused),
+	63: new(AttachmentQuery),
+	64: new(AttachmentAnswer),
+	65: new(AttachmentChange),
 }
 
 var kindsByType = func() map[reflect.Type]byte {

@@ -15,6 +15,7 @@ var (
 	ErrUnauthorized     = errors.New("unauthorized")
 	ErrUnknownPath      = errors.New("unknown path")
 	ErrMethodNotAllowed = errors.New("method not allowed")
+	ErrInvalidRange     = errors.New("range not satisfiable")
 )
 
 // errorClasses maps sentinels to codes and back. The first match wins.
@@ -34,6 +35,7 @@ var errorClasses = []struct {
 	{dagkv.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
 	{dagkv.ErrStaleTicket, "stale_ticket", http.StatusConflict},
 	{dagkv.ErrBusy, "busy", http.StatusServiceUnavailable},
+	{dagkv.ErrUnavailable, "unavailable", http.StatusServiceUnavailable},
 	{dagkv.ErrClosed, "closed", http.StatusServiceUnavailable},
 	{dagkv.ErrDamaged, "damaged", http.StatusInternalServerError},
 	{dagkv.ErrStorage, "storage", http.StatusInsufficientStorage},
@@ -42,6 +44,7 @@ var errorClasses = []struct {
 	{dagkv.ErrForbidden, "forbidden", http.StatusForbidden},
 	{ErrUnknownPath, "unknown_path", http.StatusNotFound},
 	{ErrMethodNotAllowed, "method_not_allowed", http.StatusMethodNotAllowed},
+	{ErrInvalidRange, "invalid_range", http.StatusRequestedRangeNotSatisfiable},
 }
 
 // ErrorResponse is the body of every error.

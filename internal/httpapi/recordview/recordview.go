@@ -19,6 +19,8 @@ const (
 	maxChangeCount   = 50
 	maxConflictCount = 200
 	maxSimilarKeys   = 20
+	// maxAttachmentKeys keys are examined for attachments.
+	maxAttachmentKeys = 200
 	// maxReadVersions and maxReadBytes bound the search for superseded versions and for the authors of conflicts.
 	maxReadVersions, maxReadBytes = 2000, 64 << 20
 	// maxPageBytes bounds the values of one page of history. Those that they have superseded may take twice that.
@@ -48,8 +50,16 @@ type Summary struct {
 	NextPage dagkv.Version `json:"next_page,omitzero"`
 	// IsHistoryTruncated says that this node lacks some earlier versions.
 	IsHistoryTruncated bool `json:"is_history_truncated"`
+	// Attachments are those of the key, and of the keys that start with it and a slash.
+	Attachments []Attachment `json:"attachments"`
 	// SimilarKeys start with an absent key.
 	SimilarKeys []string `json:"similar_keys"`
+}
+
+// Attachment is a key whose value is a reference.
+type Attachment struct {
+	Key       string `json:"key"`
+	SizeBytes int64  `json:"bytes"`
 }
 
 // Origin says which device has made an edit, and when by its clock. Author is empty if the history that was read does not tell.
@@ -93,10 +103,27 @@ func Describe(ctx context.Context, node *dagkv.Node, key string, startAfter dagk
 		summary.State = StateAbsent
 		err = summary.findSimilarKeys(ctx, node)
 	}
+	if err == nil {
+		err = summary.findAttachments(ctx, node)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return summary, summary.readHistory(ctx, node, startAfter)
+}
+
+func (s *Summary) findAttachments(ctx context.Context, node *dagkv.Node) error {
+	for _, options := range []dagkv.ScanOptions{{Prefix: s.Key, Limit: 1, Raw: true}, {Prefix: s.Key + "/", Limit: maxAttachmentKeys, Raw: true}} {
+		for record, err := range node.Scan(ctx, options) {
+			if err != nil {
+				return err
+			}
+			if sizeBytes, isReference := dagkv.GetAttachmentSize(record.Value); isReference && (record.Key == s.Key) == (options.Limit == 1) {
+				s.Attachments = append(s.Attachments, Attachment{record.Key, sizeBytes})
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Summary) findSimilarKeys(ctx context.Context, node *dagkv.Node) error {

@@ -2,7 +2,7 @@
 // The datasets of the node. The lookup, the conflicts and the sections about the node show one of them.
 
 /**
- * @typedef {{name: string, access: string, health: Health, lag_blocks: number, unreplicated_blocks: number}} Dataset
+ * @typedef {{name: string, access: string, health: Health, lag_blocks: number, unreplicated_blocks: number, pinned_attachment_bytes: number}} Dataset
  * @typedef {{name: string, role: string, datasets: Dataset[]}} DatasetSummary
  */
 

@@ -28,14 +28,19 @@ const isRefusal = (failure) => failure instanceof StatusError && [401, 403].incl
 
 /** @param {string} path @param {string | null} token @returns {Promise<any>} */
 async function fetchJSON(path, token = enteredToken ?? viewToken) {
+  return (await fetchResponse(path, token, AbortSignal.timeout(REQUEST_TIMEOUT_MS))).json();
+}
+
+/** @param {string} path @param {string | null | undefined} token @param {AbortSignal | null} signal @returns {Promise<Response>} */
+async function fetchResponse(path, token, signal) {
   // Without a token, a proxy that added the Authorization header for the page adds it here too.
   const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(path, { headers, signal });
   if (!response.ok) throw new StatusError(response.status, await response.json().then((body) => body.error?.message, () => undefined));
   // The Date header has a resolution of one second.
   const offsetMs = Date.parse(response.headers.get("Date") ?? "") - Date.now();
   clockOffsetMs = Math.abs(offsetMs) > 3000 ? offsetMs : 0;
-  return response.json();
+  return response;
 }
 
 /** Polls one endpoint, and records whether its figures are out of date. */

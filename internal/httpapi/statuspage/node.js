@@ -9,7 +9,7 @@
  * @typedef {{code: string, severity: string, message: string, action?: string}} Health
  * @typedef {{name: string, role: string, state: string, health: Health, dataset: string, head_count: number,
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
- *   unreplicated_blocks: number, unconfirmed_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
+ *   unreplicated_blocks: number, unconfirmed_blocks: number, pinned_attachment_bytes: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
  *   progress: number, seconds_left: number, peers: Peer[], missing: MissingBlock[]}} Status
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
  * @typedef {{name: string, getValue: (index: number) => number}} Series
@@ -110,8 +110,12 @@ function renderUnsentChanges(status) {
   const hasUnsentWrites = (/** @type {Dataset | Status} */ dataset) => dataset.unreplicated_blocks > 0 && dataset.health.code !== "current";
   // A reset erases all datasets.
   const otherCount = heldDatasets.filter((dataset) => dataset.name !== shownDataset && hasUnsentWrites(dataset)).reduce((sum, dataset) => sum + dataset.unreplicated_blocks, 0);
-  const hasOnlyCopy = hasUnsentWrites(status) || otherCount > 0;
-  const description = otherCount > 0 ? `${formatWriteCount(otherCount + status.unreplicated_blocks)} not sent` : describeUnsentChanges(status);
+  // A relay pins each new attachment for a moment.
+  const pinnedBytes = status.role === "relay" ? 0
+    : heldDatasets.filter((dataset) => dataset.name !== shownDataset).reduce((sum, dataset) => sum + dataset.pinned_attachment_bytes, status.pinned_attachment_bytes);
+  const hasUnsentChanges = hasUnsentWrites(status) || otherCount > 0, hasOnlyCopy = hasUnsentChanges || pinnedBytes > 0;
+  const changeText = otherCount > 0 ? `${formatWriteCount(otherCount + status.unreplicated_blocks)} not sent` : describeUnsentChanges(status);
+  const description = [hasUnsentChanges ? changeText : "", pinnedBytes > 0 ? `${formatBytes(pinnedBytes)} of attachments not yet on the relays` : ""].filter(Boolean).join("; ");
   findElement("#unsent").hidden = !hasOnlyCopy && (status.unconfirmed_blocks === 0 || status.health.code !== "no_relay");
   setText("#unsent strong", hasOnlyCopy ? description : `${formatWriteCount(status.unconfirmed_blocks)} not on a relay`);
   setText("#unsent span", hasOnlyCopy ? `This ${status.role} may have the only copy. Keep it connected; do not reset this ${status.role}.`

@@ -8,7 +8,7 @@
  * @typedef {Member & {kind: string}} MemberConflict
  * @typedef {Origin & {deleted: boolean, is_compared: boolean, changes: {path: string, old?: string, new?: string}[], change_count: number}} Edit
  * @typedef {{key: string, state: string, members: Member[], conflicts: MemberConflict[], conflict_count: number, history: Edit[],
- *   next_page?: string, is_history_truncated: boolean, similar_keys: string[]}} RecordSummary
+ *   next_page?: string, is_history_truncated: boolean, similar_keys: string[], attachments: {key: string, bytes: number}[]}} RecordSummary
  */
 
 const conflictSearch = /** @type {HTMLInputElement} */ (findElement("#conflict-search"));
@@ -102,6 +102,10 @@ function renderRecord(record) {
     { title: "Other edit", className: "wrap value", format: describeConflict }, ...originColumns,
   ], conflicts);
   renderTable("#record-members", [pathColumn, { title: "Value", className: "wrap value", format: (member) => member.text }, ...originColumns], members);
+  renderTable("#record-attachments", [
+    { title: "Attachment", className: "identifier wrap", format: (attachment) => attachment.key, activate: saveAttachment },
+    { title: "Size", className: "number", format: (attachment) => formatBytes(attachment.bytes) },
+  ], record.attachments);
   findElement("#record-history").hidden = record.history.length === 0 && !record.is_history_truncated;
   findElement("#record-history ol").replaceChildren();
   findElement("#history-truncated").hidden = true;
@@ -126,6 +130,20 @@ async function lookUpRecord(key, startAfter = "") {
   setText("#lookup-message", needsToken ? "To show records, this page needs a token with read access."
     : `The lookup failed: ${result.reason instanceof StatusError ? result.reason.message : "the device is not answering"}`);
   if (needsToken) requestToken(findElement("#lookup"));
+}
+
+/** A link cannot carry the token, so the page fetches the content. The browser only saves it, since a device has supplied it. @param {string} key */
+async function saveAttachment(key) {
+  setText("#lookup-message", "Fetching the attachment…");
+  try {
+    const response = await fetchResponse(buildDatasetPath(`v1/attachments/${encodeURIComponent(key)}`), enteredToken ?? viewToken, null);
+    const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(await response.blob()), download: key.replaceAll("/", "-") });
+    link.click();
+    setTimeout(() => URL.revokeObjectURL(link.href), 60000);
+    setText("#lookup-message", `Saved ${link.download}.`);
+  } catch (error) {
+    setText("#lookup-message", `The attachment is not available: ${error instanceof StatusError ? error.message : "the transfer was interrupted"}`);
+  }
 }
 
 /** @param {string} key */

@@ -40,6 +40,9 @@ const (
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
 	// so its name must not be one under which an operator would keep archives.
 	BackupDirectoryName = "links.tmp"
+	// PinnedDirectoryName holds the attachments that await their copies on relays, and AttachmentDirectoryName the others. Both belong to the store's caller.
+	PinnedDirectoryName     = "pinned"
+	AttachmentDirectoryName = "attachments"
 	// NetworkDirectoryName belongs to the store's caller. A backup has only the files that are attached to it.
 	NetworkDirectoryName = "network"
 	// DatasetDirectoryName belongs to the store's caller too. It has a directory of this layout for each further dataset.

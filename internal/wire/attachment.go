@@ -1,0 +1,61 @@
+package wire
+
+import "crypto/sha256"
+
+// MaxAttachmentCount limits the files of an AttachmentQuery.
+const MaxAttachmentCount = 256
+
+// FileRef is a files.Ref.
+type FileRef struct {
+	ID   [sha256.Size]byte
+	Size uint64
+}
+
+func (m *FileRef) listFields() []field {
+	return []field{{1, "id", idValue{target: m.ID[:]}}, {2, "size", makeBoundedUint(&m.Size, MaxFileOffset)}}
+}
+
+// AttachmentQuery asks which of Files the peer has. The reply is an AttachmentAnswer.
+type AttachmentQuery struct {
+	Number uint64
+	Files  []FileRef
+	// IsOffer says that the sender has Files. A relay fetches those that it lacks.
+	IsOffer bool
+	// HasAttachments says that the sender stores any.
+	HasAttachments bool
+}
+
+func (m *AttachmentQuery) listFields() []field {
+	return []field{
+		{1, "number", makeUint(&m.Number)},
+		{2, "files", makeStructs(&m.Files, MaxAttachmentCount)},
+		{3, "offer", makeBool(&m.IsOffer)},
+		{4, "has-attachments", makeBool(&m.HasAttachments)},
+	}
+}
+
+// AttachmentAnswer has one bit in each list for each file of the query with that Number.
+type AttachmentAnswer struct {
+	Number uint64
+	// StoredBits are the files that are durable on the sender. ReplicatedBits are those of them that it has unpinned.
+	StoredBits, ReplicatedBits []bool
+	// IsSoleRelay says that the sender knows no other relay, and so unpins a file without a second copy.
+	IsSoleRelay bool
+	// IsDiskFull says that an offered file does not fit.
+	IsDiskFull     bool
+	HasAttachments bool
+}
+
+func (m *AttachmentAnswer) listFields() []field {
+	return []field{
+		{1, "number", makeUint(&m.Number)},
+		{2, "stored", makeBits(&m.StoredBits, MaxAttachmentCount)},
+		{3, "replicated", makeBits(&m.ReplicatedBits, MaxAttachmentCount)},
+		{4, "sole-relay", makeBool(&m.IsSoleRelay)},
+		{5, "disk-full", makeBool(&m.IsDiskFull)},
+		{6, "has-attachments", makeBool(&m.HasAttachments)},
+	}
+}
+
+// AttachmentChange tells a tablet that the answer for a file of an earlier query has changed.
+type AttachmentChange struct{ noFields }
