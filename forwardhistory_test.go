@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func getForwardError(t *testing.T, source *dagkv.Node) (failure error) {
@@ -78,30 +79,49 @@ func TestForwardCopiesADeletionThatWasPurgedMeanwhile(t *testing.T) {
 	}
 }
 
-func TestSecondForwarderBehindAPartitionRevivesNoValueOnAPrunedTablet(t *testing.T) {
+// forwardOnBothSidesOfAPartition returns the dataset north on a relay, on a second one whose sync is off, and on a tablet that has taken a snapshot.
+func forwardOnBothSidesOfAPartition(t *testing.T) (north, secondNorth, pruned *dagkv.Node) {
+	t.Helper()
 	fleet := newDatasetFleet(t)
 	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 1 }
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	second := fleet.openReady("second", identity.RoleRelay, relay)
-	north := fleet.createDataset("north", relay, second)
+	north = fleet.createDataset("north", relay, second)
 	putValue(t, relay, "north/hot", "forwarded")
-	secondNorth := waitForDataset(t, second, "north")
+	secondNorth = waitForDataset(t, second, "north")
 	waitForConvergence(t, relay, second)
 	requireNoError(t, second.SetSyncMode(dagkv.SyncOff))
 	forwardOnce(t, relay)
 	forwardOnce(t, second)
+	putValue(t, secondNorth, "marker", "follows the second carrier")
 	overwriteKey(t, north)
-	_, pruned := fleet.openGranted("tablet", "north", relay)
+	_, pruned = fleet.openGranted("tablet", "north", relay)
 	waitForConvergence(t, north, pruned)
 	if pruned.Status().PrunedBlocks == 0 {
 		t.Fatal("the tablet has taken no snapshot")
 	}
-	requireNoError(t, second.SetSyncMode(dagkv.SyncFull))
-	waitForConvergence(t, north, secondNorth, pruned)
-	for _, node := range []*dagkv.Node{north, secondNorth, pruned} {
+	return north, secondNorth, pruned
+}
+
+func TestKnownFaultSecondForwarderLeavesAConflictOnAPrunedTablet(t *testing.T) {
+	_, secondNorth, pruned := forwardOnBothSidesOfAPartition(t)
+	requireNoError(t, pruned.SetSyncMode(dagkv.SyncOff))
+	copyHistory(t, secondNorth, pruned)
+	versions, err := pruned.Versions(t.Context(), "north/hot")
+	requireNoError(t, err)
+	knownfault.ExpectFailure(t, len(versions) == 1, "an overwritten value returns as a conflict")
+}
+
+func TestVerificationRemovesTheConflictOfASecondForwarder(t *testing.T) {
+	north, secondNorth, pruned := forwardOnBothSidesOfAPartition(t)
+	requireNoError(t, secondNorth.SetSyncMode(dagkv.SyncFull))
+	for _, node := range []*dagkv.Node{pruned, north, secondNorth} {
 		waitUntil(t, node.Status().Name+" has one version", func() bool {
+			putValue(t, north, "load", "value") // Nodes without writes would compare their state digests anyway.
+			time.Sleep(50 * time.Millisecond)
+			_, markerError := node.Get(t.Context(), "marker")
 			versions, err := node.Versions(t.Context(), "north/hot")
-			return err == nil && len(versions) == 1
+			return markerError == nil && err == nil && len(versions) == 1 && string(versions[0].Value) == "39"
 		})
 		expectLiveValues(t, node, "north/hot", "[relay:39]")
 	}

@@ -7,7 +7,7 @@
 | A new CA voided the descriptor of `default`, which then needed no grant. A tablet that had left it joined it again. | On processes; the manual admitted it. | A node remembers that some CA has described `default`. Keeping the old statements in force was rejected, since a stolen CA may have signed them. The first fix stalled: a node without a statement dialled nobody. |
 | A forwarder without history revived overwritten values. | The manual admitted it. | It refuses. Skipping doubtful versions would drop late edits. A relay that prunes therefore cannot forward. |
 | A deletion that was purged while no forwarder ran never arrived. | By reading | The forwarder also lists the destination's keys, and takes the tombstone from the source's history. |
-| A second forwarder behind a partition repeats a carrier. A tablet that took a snapshot then has a false conflict until its daily verification. | By reading | The relay asks its subscribers to verify, as after a clone's block, so the conflict is brief. Allowing only the first relay to forward would avoid it, and would also end forwarding when that relay is lost. |
+| A second forwarder behind a partition repeats a carrier. A tablet that took a snapshot then has a false conflict until writes pause. | By reading. The first test passed without the fix, since idle nodes compare digests. | The relay asks its subscribers to verify, so the conflict is brief; it remains a known issue. That first had no effect under steady writes, since the relay went by all its names, and not by those that a snapshot has. Allowing only the first relay to forward would avoid it, and would also end forwarding when that relay is lost. |
 
 A reader that is ahead of all restored relays keeps what they have lost. Taking its blocks would trust it to write, and erasing them would destroy the last copy. So the operator decides, by a grant.
 
