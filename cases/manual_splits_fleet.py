@@ -70,10 +70,10 @@ vans[0].call("PATCH", "/v1/datasets/north/documents/north/orders/2?wait=relay", 
 north.kill()
 north.start()
 run_block(end_default)
-wait_until(lambda: list_conditions("default")["van-1"] == "revoked", 120, "van-1 is listed as having left")
-require(list_conditions("default")["van-2"] != "revoked", "a tablet with unsent writes is listed as having left")
+wait_until(lambda: list_conditions("default")["van-1"] == "left", 120, "van-1 is listed as having left")
+require(list_conditions("default")["van-2"] != "left", "a tablet with unsent writes is listed as having left")
 vans[1].call("PUT", "/v1/sync-mode", b'{"mode": "full"}')
-wait_until(lambda: all(list_conditions("default")[van.name] == "revoked" for van in vans), 120, "all tablets are listed as having left")
+wait_until(lambda: all(list_conditions("default")[van.name] == "left" for van in vans), 120, "all tablets are listed as having left")
 wait_until(lambda: get_order(north, "north/orders/new")["value"], 60, "the forwarder follows after the restart of its relay")
 run_block(stop_forwarders)
 for van, depot in zip(vans, ("north", "north", "south")):
