@@ -48,6 +48,19 @@ func (f *testFleet) damageLog(name string, marker []byte, size int) {
 	}
 }
 
+// destroyValue is damageLog for a closed node, and also removes the value from the index, to which a background task may have copied it.
+func (f *testFleet) destroyValue(name string, value []byte) {
+	f.t.Helper()
+	f.damageLog(name, value[100:], 10)
+	paths, err := filepath.Glob(filepath.Join(f.options[name].DataDirectory, "index", "*.sst"))
+	requireNoError(f.t, err)
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, value[100:200]) {
+			requireNoError(f.t, os.WriteFile(path, bytes.ReplaceAll(content, value[100:200], make([]byte, 100)), 0o600))
+		}
+	}
+}
+
 func TestDamagedBlocksAreRepairedFromAPeer(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
@@ -192,7 +205,7 @@ func TestWritesAboveALostBlockCanBeRescued(t *testing.T) {
 	put := putValue(t, offline, "own", "intact")
 	deletion, err := offline.Delete(t.Context(), "obsolete")
 	requireNoError(t, errors.Join(err, offline.Close()))
-	fleet.damageLog("tablet", value[100:], 10)
+	fleet.destroyValue("tablet", value)
 
 	var actual []dagkv.Record
 	for record, err := range fleet.open("tablet", identity.RoleTablet).StagedWrites(t.Context()) {

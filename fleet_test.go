@@ -86,7 +86,7 @@ func TestFleetViewKeepsLostWritesUntilAcknowledged(t *testing.T) {
 	putValue(t, tablet, "lost", string(value))
 	putValue(t, tablet, "later", "1")
 	requireNoError(t, tablet.Close())
-	fleet.damageLog("tablet", value[100:], 10)
+	fleet.destroyValue("tablet", value)
 	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
 	waitForDevice(t, relay, "tablet", "reports the loss", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthLostWrites })
 

@@ -29,7 +29,7 @@ func TestLostBlockCostsOnlyItsOwnWrite(t *testing.T) {
 	_, err := offline.Delete(t.Context(), "deleted")
 	requireNoError(t, errors.Join(err, offline.Close()))
 	waitUntil(t, "the relay's edit is the later one", func() bool { return putValue(t, relay, "contested", "later edit").Version > contested.Version })
-	fleet.damageLog("tablet", value[100:], 10)
+	fleet.destroyValue("tablet", value)
 
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	requireValue(t, tablet, "replaced", "second")
