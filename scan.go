@@ -19,7 +19,7 @@ const indexBlockBytes = 64 << 10
 // A scan whose records take at most shortScanBytes, each with recordOverheadBytes, never waits for other scans' memtables.
 const shortScanBytes, recordOverheadBytes = MaxValueBytes + 64<<10, 128
 
-var errScanEvicted = fmt.Errorf("%w: the scan was stalled on an old view while newer scans waited for its memory; continue with StartAfter", ErrBusy)
+var errScanEvicted = fmt.Errorf("%w: the scan was stalled on an old view while newer scans waited for its memory; continue with StartAfter, or in reverse with End", ErrBusy)
 
 // Scan yields the keys that have a value, in key order, from one consistent view. It merges documents as Get does. An error ends it.
 // It ends with ErrBusy if its consumer stalls while newer scans need the memory of that view.
@@ -42,13 +42,18 @@ type recordReader func(scanner *store.Scanner, key []byte, live []store.Entry) (
 
 // scan may skip the keys that filter does not select.
 func (n *Node) scan(ctx context.Context, options ScanOptions, filter store.Filter, read recordReader) iter.Seq2[Record, error] {
+	return n.scanSource(ctx, options, filter, func() recordSource { return (&keyRange{options, read, []byte(options.End)}).readRecord })
+}
+
+// scanSource calls newSource within useData, before it opens a scanner. It may discard that one's records and open another, before it yields any.
+func (n *Node) scanSource(ctx context.Context, options ScanOptions, filter store.Filter, newSource func() recordSource) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		scan := &openScan{node: n, filter: filter, reservedBytes: indexBlockBytes}
 		// A paused consumer and a busy one both get a time slice.
 		scan.client.BlockedCount.Store(1)
 		scan.client.Revoke = func() { go scan.suspend() }
 		defer scan.close()
-		records, isComplete, err := scan.open(ctx, options, read)
+		records, isComplete, err := scan.open(ctx, options, newSource)
 		for _, record := range records {
 			if !yield(record, nil) {
 				return
@@ -60,7 +65,7 @@ func (n *Node) scan(ctx context.Context, options ScanOptions, filter store.Filte
 		// The store is not in use while yield runs, so the loop body may call any method, Close included.
 		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
 			var record Record
-			record, err = scan.readRecord(ctx, read)
+			record, err = scan.readRecord(ctx)
 			if err == nil && (record.Key == "" || !yield(record, nil)) {
 				return
 			}
@@ -80,6 +85,7 @@ type openScan struct {
 	mutex   sync.Mutex
 	run     *replicaRun
 	scanner *store.Scanner
+	source  recordSource
 	group   *scanGroup
 	// lease covers the scanner's index blocks. It is nil while the scanner is suspended.
 	lease                            *budget.Lease
@@ -97,7 +103,7 @@ type scanGroup struct {
 }
 
 // open either joins a group, or returns all records of a short scan and closes the scanner.
-func (s *openScan) open(ctx context.Context, options ScanOptions, read recordReader) (records []Record, isComplete bool, err error) {
+func (s *openScan) open(ctx context.Context, options ScanOptions, newSource func() recordSource) (records []Record, isComplete bool, err error) {
 	if options.Limit < 0 {
 		return nil, false, fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
 	}
@@ -108,7 +114,7 @@ func (s *openScan) open(ctx context.Context, options ScanOptions, read recordRea
 	for {
 		if s.lease, err = pools.iterators.Acquire(ctx, s.reservedBytes, &s.client); err == nil {
 			err = s.node.useData(ctx, func() (err error) {
-				s.run = s.node.replicaRun
+				s.run, s.source = s.node.replicaRun, newSource()
 				s.scanner, err = s.node.store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
 				if err == nil {
 					s.scanner.SetFilter(s.filter)
@@ -130,7 +136,7 @@ func (s *openScan) open(ctx context.Context, options ScanOptions, read recordRea
 		if err != nil || s.group != nil {
 			return nil, false, err
 		}
-		records, isComplete, err = s.readShortScan(ctx, options.Limit, read)
+		records, isComplete, err = s.readShortScan(ctx, options.Limit)
 		// A waiting scan pins no view. The second attempt has a lease for any memtable.
 		if s.closeScanner(); isComplete || err != nil {
 			return records, isComplete, err
@@ -143,9 +149,9 @@ func (s *openScan) open(ctx context.Context, options ScanOptions, read recordRea
 }
 
 // readShortScan returns all records of a scan that ends within shortScanBytes. No consumer can delay that, so it needs no lease for its memtable.
-func (s *openScan) readShortScan(ctx context.Context, limit int, read recordReader) (records []Record, isComplete bool, err error) {
+func (s *openScan) readShortScan(ctx context.Context, limit int) (records []Record, isComplete bool, err error) {
 	for sizeBytes := 0; limit == 0 || len(records) < limit; {
-		record, err := s.readLeasedRecord(ctx, read)
+		record, err := s.readLeasedRecord(ctx)
 		if record.Key == "" || err != nil {
 			return records, err == nil, err
 		}
@@ -158,7 +164,7 @@ func (s *openScan) readShortScan(ctx context.Context, limit int, read recordRead
 }
 
 // readRecord returns the zero Record at the end.
-func (s *openScan) readRecord(ctx context.Context, read recordReader) (record Record, err error) {
+func (s *openScan) readRecord(ctx context.Context) (record Record, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.group == nil {
@@ -166,13 +172,13 @@ func (s *openScan) readRecord(ctx context.Context, read recordReader) (record Re
 	}
 	s.group.client.BlockedCount.Add(-1)
 	defer s.group.client.BlockedCount.Add(1)
-	record, err = s.readLeasedRecord(ctx, read)
+	record, err = s.readLeasedRecord(ctx)
 	s.group.client.ProgressBytes.Add(int64(len(record.Key) + len(record.Value)))
 	return record, err
 }
 
 // readLeasedRecord is readRecord for a caller that holds the mutex.
-func (s *openScan) readLeasedRecord(ctx context.Context, read recordReader) (record Record, err error) {
+func (s *openScan) readLeasedRecord(ctx context.Context) (record Record, err error) {
 	if s.failure != nil {
 		return Record{}, s.failure
 	}
@@ -187,7 +193,7 @@ func (s *openScan) readLeasedRecord(ctx context.Context, read recordReader) (rec
 		if wasSuspended {
 			s.scanner.Resume()
 		}
-		record, err = readNextRecord(ctx, s.scanner, read)
+		record, err = s.source(ctx, s.scanner)
 		if valueBytes := int64(len(record.Value)); err == nil && (s.largestValueBytes == 0 || valueBytes > s.largestValueBytes) {
 			s.largestValueBytes = max(valueBytes, s.scanner.GetLargestValueBytes(), 1)
 			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + s.largestValueBytes)
@@ -199,20 +205,6 @@ func (s *openScan) readLeasedRecord(ctx context.Context, read recordReader) (rec
 		s.suspendLocked()
 	}
 	return record, err
-}
-
-// readNextRecord returns the zero Record at the end.
-func readNextRecord(ctx context.Context, scanner *store.Scanner, read recordReader) (Record, error) {
-	for ctx.Err() == nil {
-		key, live, err := scanner.Next()
-		if key == nil || err != nil {
-			return Record{}, err
-		}
-		if record, err := read(scanner, key, live); record.Key != "" || err != nil {
-			return record, err
-		}
-	}
-	return Record{}, ctx.Err()
 }
 
 func (s *openScan) suspend() {

@@ -182,8 +182,11 @@ type WriteResult struct {
 
 // ScanOptions selects keys. The zero value selects all of them.
 type ScanOptions struct {
-	Prefix     string
-	StartAfter string
+	Prefix string
+	// StartAfter and End are the exclusive lower and upper bounds of the keys, in either order. Empty means none.
+	StartAfter, End string
+	// Reverse selects descending order. The next page then has the last key as its End.
+	Reverse bool
 	// Limit is the maximum record count. Zero means no limit.
 	Limit int
 	// Raw makes Scan treat documents as other values: it returns the stored bytes of the winner, and counts the other live versions.

@@ -57,6 +57,10 @@ func buildScanCall(path string, selection dagkv.ScanOptions, options []Option) c
 	query := url.Values{}
 	withParameter("prefix", selection.Prefix)(query)
 	withParameter("start_after", selection.StartAfter)(query)
+	withParameter("end", selection.End)(query)
+	if selection.Reverse {
+		query.Set("reverse", "true")
+	}
 	if selection.Limit != 0 {
 		query.Set("limit", strconv.Itoa(selection.Limit))
 	}

@@ -215,6 +215,8 @@ paths:
         - $ref: "#/components/parameters/Raw"
         - $ref: "#/components/parameters/Prefix"
         - &scanStart {name: start_after, in: query, description: Select the keys that sort after this one., schema: {type: string}}
+        - &scanEnd {name: end, in: query, description: Select the keys that sort before this one., schema: {type: string}}
+        - &scanReverse {name: reverse, in: query, description: List the keys in descending order. The next page has the last key as its end., schema: {type: boolean}}
         - &scanLimit {name: limit, in: query, description: The maximum record count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
@@ -240,6 +242,8 @@ paths:
       parameters: &scanParameters
         - $ref: "#/components/parameters/Prefix"
         - *scanStart
+        - *scanEnd
+        - *scanReverse
         - *scanLimit
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -86,7 +87,16 @@ func (n *Node) GetDocument(key string) (*Document, error) {
 
 // ScanDocuments is Scan with the result of GetDocument for each key. It omits the keys whose winner is not a JSON object.
 func (n *Node) ScanDocuments(prefix, startAfter string, limit int) (*DocumentList, error) {
-	documents := n.node.ScanDocuments(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter})
+	return n.ScanDocumentRange(prefix, startAfter, "", false, limit)
+}
+
+// ScanDocumentRange is ScanDocuments with the bounds and the order of ScanRange.
+func (n *Node) ScanDocumentRange(prefix, startAfter, end string, reverse bool, limit int) (*DocumentList, error) {
+	options := dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter, End: end, Reverse: reverse}
+	return collectDocuments(n.node.ScanDocuments(context.Background(), options), limit)
+}
+
+func collectDocuments(documents iter.Seq2[dagkv.Document, error], limit int) (*DocumentList, error) {
 	page, hasMore, err := collectElements(documents, limit, func(document dagkv.Document) (*Document, int) {
 		return convertDocument(document), len(document.Key) + len(document.Value) + len(dagkv.JoinVersions(document.Versions))
 	})

@@ -114,7 +114,13 @@ func (n *Node) listVersionPage(stream versionStreamer, key, startAfter string, l
 // Scan returns one page of the records with prefix that follow startAfter, in
 // key order. A limit of 0 selects MaxPageRecords.
 func (n *Node) Scan(prefix, startAfter string, limit int) (*RecordList, error) {
-	return collectPage(n.node.Scan(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit, convertRecord)
+	return n.ScanRange(prefix, startAfter, "", false, limit)
+}
+
+// ScanRange is Scan for the keys below end, unless that is empty. With reverse the order descends, and the next page has the last key as its end.
+func (n *Node) ScanRange(prefix, startAfter, end string, reverse bool, limit int) (*RecordList, error) {
+	options := dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter, End: end, Reverse: reverse}
+	return collectPage(n.node.Scan(context.Background(), options), limit, convertRecord)
 }
 
 // ListConflicts is Scan for the keys that have a conflict.

@@ -212,6 +212,8 @@ func addScanFlags(command *cobra.Command) func(arguments []string) dagkv.ScanOpt
 	var selection dagkv.ScanOptions
 	command.Flags().StringVar(&selection.Prefix, "prefix", "", "select the keys that start with this `prefix`")
 	command.Flags().StringVar(&selection.StartAfter, "start-after", "", "select the keys that sort after this `key`")
+	command.Flags().StringVar(&selection.End, "end", "", "select the keys that sort before this `key`")
+	command.Flags().BoolVar(&selection.Reverse, "reverse", false, "list the keys in descending order")
 	command.Flags().IntVar(&selection.Limit, "limit", 0, "maximum record `count`; 0 is unlimited")
 	return func(arguments []string) dagkv.ScanOptions {
 		selection.Prefix = getArgument(arguments, 0, selection.Prefix)

@@ -167,7 +167,10 @@ func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.
 func (x *exchange) parseScanOptions() (dagkv.ScanOptions, error) {
 	limit, err := x.parseInteger("limit", 0, 0, math.MaxInt)
 	isRaw, rawError := x.parseBoolean("raw")
-	return dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit, Raw: isRaw}, cmp.Or(err, rawError)
+	isReverse, reverseError := x.parseBoolean("reverse")
+	return dagkv.ScanOptions{
+		Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), End: x.query.Get("end"), Reverse: isReverse, Limit: limit, Raw: isRaw,
+	}, cmp.Or(err, rawError, reverseError)
 }
 
 func streamRecords(x *exchange, records iter.Seq2[dagkv.Record, error]) error {

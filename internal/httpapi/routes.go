@@ -61,7 +61,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 	download := func(contentType string, produce func(*dagkv.Node, context.Context, io.Writer) error) handlerFunc {
 		return s.withMaintenanceSlot(newDownloadHandler(contentType, produce))
 	}
-	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "limit"}
+	writeParameters, scanParameters := append([]string{"wait"}, ticketParameters...), []string{"prefix", "start_after", "end", "reverse", "limit"}
 	routes := []route{
 		{"/v1/kv/{key}", ofDataset, methods{get: {read, s.handleGet}, put: {write, s.handlePut}, remove: {write, s.handleDelete}}, append([]string{"raw"}, writeParameters...)},
 		{"/v1/kv", ofDataset, methods{get: {read, s.withStreamLease(s.handleScan)}}, append([]string{"raw"}, scanParameters...)},

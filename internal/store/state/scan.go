@@ -28,6 +28,8 @@ type Scanner struct {
 	state  *index.Iterator
 	// stateKey is the user key at the state iterator, or empty at its end.
 	stateKey []byte
+	// selectedKeys is tables as it was at the start. The first seek sets it.
+	selectedKeys []tableCursor
 
 	// values holds the versions below valueEnd that were still live there.
 	values *index.Iterator
