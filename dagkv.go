@@ -26,6 +26,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
+	"github.com/norvane/dagkv/internal/query"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -131,6 +132,9 @@ func Open(options Options) (*Node, error) {
 	options.SyncMode = cmp.Or(options.SyncMode, SyncFull)
 	if err := validateSyncMode(options.SyncMode, credentials.Role); err != nil {
 		return nil, err
+	}
+	if err := query.ValidateDefinitions(convertIndexes(options.Indexes)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.ForceReady {

@@ -25,15 +25,17 @@ const segmentDirectoryName = "edits"
 
 // subdirectories are the paths of a node's directories outside its store.
 type subdirectories struct {
-	partial, segments, watermark, network string
-	replacedNetwork                       []string
+	partial, segments, indexes, watermark, network string
+	replacedNetwork                                []string
 }
 
 // openSubdirectories replaces the unreadable directories. A relay may be the only holder of a revocation, so it fails instead
 // of replacing its network directory until its revocations are in their control file.
 // Without its watermark, a node cannot rule out a rollback, and recovers.
 func openSubdirectories(replicaStore *store.Store, dataDirectory string, isRelay bool) (paths subdirectories, err error) {
-	for name, path := range map[string]*string{partialDirectoryName: &paths.partial, segmentDirectoryName: &paths.segments, watermark.DirectoryName: &paths.watermark} {
+	for name, path := range map[string]*string{
+		partialDirectoryName: &paths.partial, segmentDirectoryName: &paths.segments, indexDirectoryName: &paths.indexes, watermark.DirectoryName: &paths.watermark,
+	} {
 		if *path, err = replicaStore.OpenDisposableDirectory(name); err != nil {
 			return paths, err
 		}
@@ -82,7 +84,7 @@ func claimSubdirectories(directory string) error {
 		return err
 	}
 	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, control.DirectoryName,
-		layout.PinnedDirectoryName, layout.AttachmentDirectoryName)
+		indexDirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName)
 	for _, name := range foreignNames {
 		if slices.Contains(names, strings.ToLower(name)) {
 			return fmt.Errorf("%w: %s is not part of a dagkv replica; use an empty directory", ErrDirectoryNotEmpty, filepath.Join(directory, name))

@@ -41,3 +41,6 @@ func (n *Node) ReserveVersions(keys []string) (release func()) {
 	_, release = n.reserveVersions(keys)
 	return release
 }
+
+// CountCurrentIndexes returns how many declared indexes describe the newest view.
+func (n *Node) CountCurrentIndexes() int { return n.getRun().indexes.CountCurrent() }

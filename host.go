@@ -19,6 +19,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/query"
 	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/statement/storage"
@@ -31,15 +32,16 @@ import (
 
 // host is what the datasets of one data directory share.
 type host struct {
-	credentials *identity.Credentials
-	directory   dataset.Directory
-	readBudget  *readBudget
-	transfers   *transfer.Resources
-	revocations *revocation.Store
-	statements  *storage.Store
-	tokens      *apitoken.Store
-	overlay     *overlay.Overlay
-	datasets    *dataset.Manager
+	indexDefinitions []query.Definition
+	credentials      *identity.Credentials
+	directory        dataset.Directory
+	readBudget       *readBudget
+	transfers        *transfer.Resources
+	revocations      *revocation.Store
+	statements       *storage.Store
+	tokens           *apitoken.Store
+	overlay          *overlay.Overlay
+	datasets         *dataset.Manager
 	// root is the Node that Open has returned. It is the default dataset.
 	root *Node
 	// rootLock replaces the lock of the default dataset's store while the device does not hold that.
@@ -59,11 +61,12 @@ func newHost(options Options, credentials *identity.Credentials) *host {
 	h := &host{credentials: credentials, readBudget: newReadBudget(credentials.Role == identity.RoleRelay), nodes: map[*Node]struct{}{}}
 	h.directory = dataset.Directory{
 		Root:          layout.Directory{FS: fileutil.Disk, Path: options.DataDirectory},
-		OtherEntries:  []string{partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName},
+		OtherEntries:  []string{partialDirectoryName, segmentDirectoryName, indexDirectoryName, watermark.DirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName},
 		SharedRecords: []string{revocation.RecordName, storage.RecordPrefix, apitoken.RecordName},
 	}
 	h.tokens = apitoken.NewStore(fileutil.Disk, filepath.Join(options.DataDirectory, control.DirectoryName))
 	h.transfers = transfer.NewResources(transfer.Config{IsRelay: h.isRelay()})
+	h.indexDefinitions = convertIndexes(options.Indexes)
 	h.syncMode.Store(options.SyncMode)
 	h.root, h.closeOnce = h.newNode(context.Background(), DefaultDataset, options), sync.OnceValue(h.close)
 	return h

@@ -28,11 +28,19 @@ type readLimits struct {
 	changeFeedCount int64
 	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers read at once, and historyCount those of key histories.
 	watcherCount, historyCount int
+	// queryBytes bounds the keys of the results of live queries, and the candidates of queries that have to scan.
+	queryBytes int64
 }
 
 var (
-	tabletReadLimits = readLimits{resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, changeFeedCount: 4, watcherCount: 2, historyCount: 1}
-	relayReadLimits  = readLimits{resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, changeFeedCount: 256, watcherCount: 2, historyCount: 2}
+	tabletReadLimits = readLimits{
+		resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3,
+		packReaderCount: 4, changeFeedCount: 4, watcherCount: 2, historyCount: 1, queryBytes: 16 << 20,
+	}
+	relayReadLimits = readLimits{
+		resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32,
+		packReaderCount: 32, changeFeedCount: 256, watcherCount: 2, historyCount: 2, queryBytes: 512 << 20,
+	}
 )
 
 const (
@@ -56,6 +64,7 @@ type readBudget struct {
 	// documentSlots and patchSlots are separate, so that a stalled commit delays no read.
 	documentSlots chan struct{}
 	patchSlots    *semaphore.Weighted
+	queryMemory   *semaphore.Weighted
 
 	// mutex guards scanGroups and the members of each group.
 	mutex      sync.Mutex
@@ -82,6 +91,7 @@ func newReadBudget(isRelay bool) *readBudget {
 		resultSlots:   make(chan struct{}, limits.resultCount),
 		documentSlots: make(chan struct{}, limits.resultCount),
 		patchSlots:    semaphore.NewWeighted(int64(limits.resultCount)),
+		queryMemory:   semaphore.NewWeighted(limits.queryBytes),
 		scanGroups:    make(map[any]*scanGroup),
 	}
 }

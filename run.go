@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/query"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -26,6 +27,7 @@ type replicaRun struct {
 	store       *store.Store
 	replica     *syncer.Replica
 	attachments *attachment.Service
+	indexes     *query.Set
 	// earlierCounters are the totals of the runs before this one.
 	earlierCounters Counters
 	// running ends with the cause ErrClosed, ErrUnknownDataset or errRebuilding. replaced is closed once the next run has started.
@@ -53,6 +55,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if n == n.root && syncer.HasForgottenRevokedDevices(replicaStore, n.credentials.FleetID()) {
 		n.revocations.ClearPreviouslyRevoked()
 	}
+	run := &replicaRun{id: rand.Uint64(), store: replicaStore, earlierCounters: earlierCounters, replaced: make(chan struct{})}
+	run.indexes = n.newIndexSet(run)
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials, Resources: n.transfers,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, IsUnlistedRelay: n.isUnlistedRelay, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
@@ -63,22 +67,24 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		ExpectsInbound:   options.ListenAddress != "" && (isRelay && !n.isUnlistedRelay(n.credentials.Name) || !n.hasSeeds()),
 		// The operator has accepted the state at Open, not what a later rebuild leaves or a later grant brings.
 		ForceReady: options.ForceReady && !n.hasStarted.Load() && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
-		RetentionAge:     max(0, options.RetentionAge),
+		RetentionAge: max(0, options.RetentionAge), EraseDerived: run.indexes.Erase,
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
 		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: options.getTombstoneRetention(isRelay),
 	})
 	if err != nil {
 		return err
 	}
-	run := &replicaRun{id: rand.Uint64(), store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
+	run.replica = replica
 	run.running, run.cancel = context.WithCancelCause(n.closing)
 	if err := n.openAttachments(run); err != nil {
 		run.cancel(err)
 		replica.Close()
 		return fmt.Errorf("open the attachments: %w", err)
 	}
+	run.indexes.Open()
 	replica.Tick(time.Now())
 	run.syncTasks.Go(func() { replica.Run(run.running) })
+	run.syncTasks.Go(run.updateIndexes)
 	run.syncTasks.Go(func() { n.trackWatermark(run) })
 	run.syncTasks.Go(func() { n.trackRelayCopies(run) })
 	n.storeGate.Lock()
@@ -99,6 +105,7 @@ func (n *Node) stopRun(run *replicaRun, cause error) {
 		run.syncTasks.Wait()
 		run.attachments.Close()
 		run.replica.Close()
+		run.indexes.Close()
 		_ = n.watermark.Record(run.store.View().End) // A lower watermark is still valid.
 	})
 }

@@ -40,6 +40,8 @@ type Options struct {
 	DisableMDNS bool
 	// SyncMode is the mode until Node.SetSyncMode. Empty means SyncFull.
 	SyncMode SyncMode
+	// Indexes declares up to 16 indexes, which each dataset keeps for ScanIndex and WatchIndex. A start builds a new or changed one, and removes one that is no longer declared.
+	Indexes []Index
 	// ForceReady ends the joining or recovering state without waiting for
 	// peers. Reads may then return older values than this device once did.
 	ForceReady bool

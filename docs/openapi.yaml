@@ -261,6 +261,34 @@ paths:
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/indexes/{name}:
+    get:
+      operationId: scanIndex
+      summary: Stream the selected documents of a declared index in its order, from one consistent view
+      parameters:
+        - {name: name, in: path, required: true, description: The name of an index of this node., schema: {type: string}}
+        - {name: equal, in: query, description: JSON values that fix the leading members in turn., schema: {type: array, items: {type: string}}}
+        - {name: from, in: query, description: "The least value of the next member, as JSON. It selects only values of its own type.", schema: {type: string}}
+        - {name: to, in: query, description: "The greatest value of the next member, as JSON. It selects only values of its own type.", schema: {type: string}}
+        - {name: start_after, in: query, description: "A JSON array of the last document's members that equal does not fix, and then its key.", schema: {type: string}}
+        - *scanLimit
+        - {name: watch, in: query, description: "Stay open, and send each document that enters, changes in or leaves the result.", schema: {type: boolean}}
+        - {name: markers, in: query, description: "With watch, also send a line whenever the lines so far are the result of one state.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One document or event per line. A failure in mid-stream sends an error line and aborts the response.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/IndexLine"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/conflicts:
     parameters:
       - $ref: "#/components/parameters/Dataset"
@@ -1137,6 +1165,11 @@ components:
         value: {type: object, additionalProperties: true, description: "The merged object, without its stamps."}
         versions: {type: array, items: {type: string}, description: "All live versions, the winner first."}
         conflicts: {type: integer, description: "The number of edits that are not part of value, when there are any."}
+    IndexLine:
+      oneOf:
+        - $ref: "#/components/schemas/Document"
+        - {type: object, description: The key has left the result., required: [key, removed], properties: {key: {type: string}, removed: {type: boolean}}}
+        - {type: object, description: The lines so far are the result of one state., required: [current], properties: {current: {type: boolean}}}
     DocumentWithConflicts:
       type: object
       required: [value, conflicts, writer_count]

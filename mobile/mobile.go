@@ -45,6 +45,7 @@ type Options struct {
 	Logger   Logger
 	DebugLog bool
 	peers    []string
+	indexes  []dagkv.Index
 }
 
 // NewOptions returns the options with which "dagkv serve" runs a tablet. It listens on
@@ -82,7 +83,7 @@ func Open(options *Options) (*Node, error) {
 		RetentionAge:     time.Duration(options.RetentionAgeSeconds) * time.Second,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
 		ProxyURL: options.ProxyURL, Dial: newDialFunction(options.Dialer), Logger: newLogger(options),
-		TrustedRoots: []byte(options.TrustedRoots), SyncMode: dagkv.SyncMode(options.SyncMode),
+		TrustedRoots: []byte(options.TrustedRoots), SyncMode: dagkv.SyncMode(options.SyncMode), Indexes: options.indexes,
 	})
 	if err != nil {
 		return nil, prefixErrorCode(err)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -15,8 +16,12 @@ func newScanCommand() *cobra.Command {
 	asDocuments := command.Flags().Bool("documents", false, "list only JSON objects, which --json nests instead of quoting them")
 	isRaw := addRawFlag(command)
 	command.MarkFlagsMutuallyExclusive("raw", "documents")
+	index := addIndexFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		selection := buildSelection(session.arguments)
+		if index.isUsed() {
+			return index.printResult(ctx, session, selection, buildOptions())
+		}
 		if selection.Raw = *isRaw; *asDocuments {
 			return printDocuments(ctx, session, selection, buildOptions())
 		}
@@ -32,9 +37,13 @@ func printDocuments(ctx context.Context, session *session, selection dagkv.ScanO
 	if session.output.asJSON && !session.output.isTerminal {
 		return session.ExportDocuments(ctx, selection, session.output, options...)
 	}
-	for document, err := range session.ScanDocuments(ctx, selection, options...) {
+	return session.output.printDocuments(session.ScanDocuments(ctx, selection, options...))
+}
+
+func (p *printer) printDocuments(documents iter.Seq2[dagkv.Document, error]) error {
+	for document, err := range documents {
 		if err == nil {
-			err = session.output.printDocument(document)
+			err = p.printDocument(document)
 		}
 		if err != nil {
 			return err

@@ -63,6 +63,11 @@ Connections to peers go through the HTTP CONNECT proxy in HTTPS_PROXY, except as
 	set.BoolVar(&flags.discovery, "discovery", true, "connect to peers besides those of --peer")
 	set.BoolVar(&flags.mdns, "mdns", true, "find peers on the local network by multicast DNS")
 	set.StringVar((*string)(&flags.options.SyncMode), "sync-mode", string(dagkv.SyncFull), "initial sync `mode`: full, metered, upload_only or off")
+	set.Func("index", "declare an index of documents as `NAME:PREFIX:POINTER[,POINTER]...`; repeat it", func(text string) error {
+		index, err := protocol.ParseIndex(text)
+		flags.options.Indexes = append(flags.options.Indexes, index)
+		return err
+	})
 	set.BoolVar(&flags.options.ForceReady, "force-ready", false, "serve data without catching up first; reads may return older values than before")
 	set.Int64Var(&flags.options.RetentionBytes, "retention-bytes", 0,
 		"`bytes` of history to keep; -1 keeps everything (default 512 MiB on a tablet, everything on a relay)")

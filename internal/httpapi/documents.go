@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -79,7 +80,10 @@ func (s *Server) handleScanDocuments(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	documents := x.node.ScanDocuments(x.request.Context(), options)
+	return streamDocuments(x, x.node.ScanDocuments(x.request.Context(), options))
+}
+
+func streamDocuments(x *exchange, documents iter.Seq2[dagkv.Document, error]) error {
 	return streamLines(x, documents, func(buffer []byte, document dagkv.Document, flush protocol.FlushFunc) ([]byte, int) {
 		return protocol.StreamDocument(buffer, document, flush), len(document.Value)
 	})

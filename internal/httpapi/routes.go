@@ -45,7 +45,7 @@ const apiPrefix = "/v1/"
 
 var commonParameters = []string{"after", "timeout", protocol.DatasetParameter, protocol.ViewTokenParameter}
 
-var repeatableParameters = []string{"after", "rank", "add", "replace"}
+var repeatableParameters = []string{"after", "rank", "add", "replace", "equal"}
 
 type methods map[string]endpoint
 
@@ -69,6 +69,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 			append([]string{"wait", "rank", "add", "replace", "versions", "conflicts"}, ticketParameters...)},
 		{"/v1/documents", ofDataset, methods{get: {read, s.withStreamLease(s.handleScanDocuments)}}, scanParameters},
 		{"/v1/attachments/{key}", ofDataset, methods{get: {read, s.handleGetAttachment}, put: {write, s.handlePutAttachment}}, append([]string{"version"}, writeParameters...)},
+		{"/v1/indexes/{name}", ofDataset, methods{get: {read, s.handleIndex}}, []string{"equal", "from", "to", "start_after", "limit", "watch", "markers"}},
 		{"/v1/versions/{key}", ofDataset, methods{get: {read, s.handleVersions}}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", ofDataset, methods{get: {read, s.withStreamLease(s.handleConflicts)}}, scanParameters},
 		{"/v1/staged", ofDataset, methods{get: {read, s.withMaintenanceSlot(s.handleStaged)}, remove: {admin, s.withMaintenanceSlot(s.handleDropStaged)}}, nil},

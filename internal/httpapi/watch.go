@@ -30,7 +30,7 @@ func (s *Server) handleWatch(x *exchange) error {
 	defer cancel()
 	// EventSource reconnects with the original URL, so the header is the newer position.
 	cursor := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
-	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
+	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1), heartbeat: ":\n\n"}
 	events, err := x.node.Watch(ctx, dagkv.WatchOptions{
 		Prefix: x.query.Get("prefix"), Cursor: cursor, Conflicts: reportsConflicts, Raw: isRaw,
 		OnStart:    func(start string) { x.Header().Set(protocol.CursorHeader, start) },
@@ -107,6 +107,8 @@ type eventStream struct {
 	exchange   *exchange
 	cancel     context.CancelFunc
 	hasPending chan struct{}
+	// heartbeat is the text that is sent after each heartbeatInterval.
+	heartbeat string
 
 	// mutex guards pending and the writes to exchange.
 	mutex   sync.Mutex
@@ -114,9 +116,16 @@ type eventStream struct {
 }
 
 func (e *eventStream) appendEvent(event dagkv.Event) {
+	e.appendText(func(buffer []byte) []byte {
+		buffer = append(append(append(buffer, "id: "...), event.Cursor...), "\ndata: "...)
+		return append(protocol.StreamRecord(buffer, event.Record, e.sendBuffer), "\n\n"...)
+	})
+}
+
+// appendText calls appendTo under the mutex, so that it may use sendBuffer.
+func (e *eventStream) appendText(appendTo func(buffer []byte) []byte) {
 	e.mutex.Lock()
-	e.pending = append(append(append(e.pending, "id: "...), event.Cursor...), "\ndata: "...)
-	e.pending = append(protocol.StreamRecord(e.pending, event.Record, e.sendBuffer), "\n\n"...)
+	e.pending = appendTo(e.pending)
 	isFull := len(e.pending) >= watchChunkBytes
 	e.mutex.Unlock()
 	if isFull {
@@ -137,7 +146,7 @@ func (e *eventStream) flushUntilDone(ctx context.Context) {
 		case <-e.hasPending:
 			e.flush("")
 		case <-heartbeat.C:
-			e.flush(":\n\n")
+			e.flush(e.heartbeat)
 		case <-ctx.Done():
 			return
 		}

@@ -223,6 +223,11 @@ func (r *Replica) eraseExpired(ctx context.Context, now time.Time) (more bool, e
 	if more, err = r.store.Erase(ctx, e.progress); more || err != nil {
 		return more, err
 	}
+	if r.config.EraseDerived != nil {
+		if err := r.config.EraseDerived(ctx, e.erasedEnd); err != nil {
+			return false, err
+		}
+	}
 	r.expirePins()
 	if e.progress, e.isErased = nil, e.erasedEnd < e.boundaries[0].end; e.isErased {
 		return true, nil

@@ -6,6 +6,7 @@
 package syncer
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -70,6 +71,8 @@ type Config struct {
 	RetentionBytes int64
 	// RetentionAge, unless it is 0, is the age at which the node prunes a block and erases the values that it has superseded.
 	RetentionAge time.Duration
+	// EraseDerived, if set, ends each erasure. It removes the caller's copies of the values that the blocks below log position end have superseded.
+	EraseDerived func(ctx context.Context, end uint64) error
 	// TombstoneRetention is the age at which a relay purges a tombstone. At 0 it never does.
 	TombstoneRetention time.Duration
 	// Signer signs the purges of a relay, and verifies those that a tablet forwards.

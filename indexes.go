@@ -1,0 +1,282 @@
+package dagkv
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/document"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/query"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// indexDirectoryName holds the declared indexes. They are derived from the store.
+const indexDirectoryName = "indexes"
+
+// Index declares a local index of the documents under Prefix, in the order of Members and then of keys. Each dataset has its own.
+// Values sort as null, false, true, numbers, strings, and then all arrays and objects. An absent member counts as null.
+type Index struct {
+	Name, Prefix string
+	// Members are 1 to 8 JSON Pointers, such as "/assignment/day". "assignment.day" means the same.
+	Members []string
+}
+
+// IndexOptions selects documents of an index. Each value is encoded with encoding/json, so a json.RawMessage stands for itself.
+type IndexOptions struct {
+	// Equal fixes the leading members in turn.
+	Equal []any
+	// From and To, unless nil, are inclusive bounds of the next member. They select only values of their own JSON type.
+	From, To any
+	// StartAfter continues after a document. It has that document's members that Equal does not fix, and then its key.
+	StartAfter []any
+	// Limit is the maximum document count. Zero means no limit.
+	Limit int
+}
+
+// IndexEvent is one step of a live query.
+type IndexEvent struct {
+	// Document has entered or changed in the result. If Removed is set, it has left the result, and has only its Key.
+	Document
+	Removed bool
+	// Current marks an event without a document. The events before it amount to the result of one state.
+	Current bool
+}
+
+func convertIndexes(indexes []Index) (definitions []query.Definition) {
+	for _, index := range indexes {
+		definitions = append(definitions, query.Definition{Name: index.Name, Prefix: index.Prefix, Members: slices.Clone(index.Members)})
+	}
+	return definitions
+}
+
+// ScanIndex yields the selected documents of the index name, in its order and from one consistent view, as ScanDocuments gives them.
+// The result never depends on the index: while that is built, damaged or far behind, the call scans. An unknown name is ErrNotFound.
+func (n *Node) ScanIndex(ctx context.Context, name string, options IndexOptions) iter.Seq2[Document, error] {
+	return func(yield func(Document, error) bool) {
+		definition, selection, err := n.selectIndex(name, options)
+		if err != nil {
+			yield(Document{}, err)
+			return
+		}
+		var reader *query.Reader
+		defer func() { reader.Close() }()
+		for match, err := range n.scanMatches(ctx, ScanOptions{Prefix: definition.Prefix, Limit: options.Limit}, func() matchSource {
+			reader.Close()
+			reader = n.indexes.GetIndex(name).NewReader(selection, options.Limit)
+			return reader.ReadMatch
+		}) {
+			if !yield(match.Document, err) {
+				return
+			}
+		}
+	}
+}
+
+// WatchIndex yields the result of ScanIndex, and then each document that enters, changes in or leaves it. Quick changes may coalesce.
+// A Current event follows the first result and each later group of events. The sequence continues across snapshots, purges and rebuilds.
+// It ends with an error when ctx ends or the node closes, and with ErrBusy as a stalled Scan does, or if the keys of all live results exceed their budget.
+func (n *Node) WatchIndex(ctx context.Context, name string, options IndexOptions) iter.Seq2[IndexEvent, error] {
+	return func(yield func(IndexEvent, error) bool) {
+		definition, selection, err := n.selectIndex(name, options)
+		w := &indexWatcher{node: n, definition: definition, live: query.NewLive(selection, options.Limit, n.readBudget.queryMemory), yield: yield, needsMarker: true}
+		defer w.live.Close()
+		for hasStarted := false; err == nil; hasStarted = true {
+			run := n.getRun()
+			if view := run.store.View(); w.live.IsCurrent(run.getWatchTimeline(view), view.End) {
+				err = run.waitFor(ctx, view.Superseded())
+			} else {
+				err = w.runRound(ctx)
+			}
+			if errors.Is(err, ErrNotReady) && hasStarted {
+				w.live.Interrupt()
+				err = n.WaitUntilReady(ctx)
+			}
+		}
+		if !errors.Is(err, errConsumerStopped) {
+			yield(IndexEvent{}, err)
+		}
+	}
+}
+
+var errConsumerStopped = errors.New("the consumer has ended the iteration")
+
+type indexWatcher struct {
+	node       *Node
+	definition query.Definition
+	live       *query.Live
+	yield      func(IndexEvent, error) bool
+	// needsMarker says that a Current event is due.
+	needsMarker bool
+}
+
+func (w *indexWatcher) runRound(ctx context.Context) error {
+	var round *query.Round
+	var reader *query.Reader
+	defer func() { reader.Close() }()
+	for match, err := range w.node.scanMatches(ctx, ScanOptions{Prefix: w.definition.Prefix}, func() matchSource {
+		reader.Close()
+		round = w.live.NewRound(w.node.indexes.GetIndex(w.definition.Name))
+		reader = round.Reader
+		return round.ReadMatch
+	}) {
+		if err != nil {
+			return err
+		}
+		if isChanged, err := round.Record(match.Key, match.digest); err != nil {
+			return fmt.Errorf("%w: %w", ErrBusy, err)
+		} else if isChanged && !w.sendEvent(IndexEvent{Document: match.Document, Removed: match.digest == 0}) {
+			return errConsumerStopped
+		}
+	}
+	reader.Close()
+	removedKeys, isConsistent := round.Finish()
+	for _, key := range removedKeys {
+		if !w.sendEvent(IndexEvent{Document: Document{Key: key}, Removed: true}) {
+			return errConsumerStopped
+		}
+	}
+	if isConsistent && w.needsMarker && !w.sendEvent(IndexEvent{Current: true}) {
+		return errConsumerStopped
+	}
+	return nil
+}
+
+func (w *indexWatcher) sendEvent(event IndexEvent) bool {
+	w.needsMarker = !event.Current
+	return w.yield(event, nil)
+}
+
+type matchSource func(context.Context, *store.Scanner) (query.Match, error)
+
+type indexMatch struct {
+	Document
+	digest uint64
+}
+
+// scanMatches reads a matchSource within the read budget. It calls newSource as scanSource does.
+func (n *Node) scanMatches(ctx context.Context, options ScanOptions, newSource func() matchSource) iter.Seq2[indexMatch, error] {
+	return func(yield func(indexMatch, error) bool) {
+		// queue has the matches that are read and not yet yielded.
+		var queue []indexMatch
+		// A query without an index reads all documents in one step, which must not delay the end of the run.
+		runContext, cancel := ctx, func() {}
+		defer func() { cancel() }()
+		for _, err := range n.scanSource(ctx, options, store.WithValue, func() recordSource {
+			cancel()
+			runContext, cancel = n.deriveContext(ctx)
+			queue = nil
+			readMatch, run := newSource(), n.replicaRun
+			return func(_ context.Context, scanner *store.Scanner) (Record, error) {
+				match, err := readMatch(runContext, scanner)
+				if err != nil && ctx.Err() == nil && run.running.Err() != nil {
+					return Record{}, context.Cause(run.running)
+				} else if err != nil {
+					return Record{}, err
+				}
+				queue = append(queue, indexMatch{Document{Key: match.Key, Value: match.Value, Versions: listVersions(match.Versions), ConflictCount: match.ConflictCount}, match.Digest})
+				return Record{Key: match.Key, Value: match.Value}, nil
+			}
+		}) {
+			var match indexMatch
+			if err == nil {
+				match, queue[0] = queue[0], indexMatch{}
+				queue = queue[1:]
+			}
+			if !yield(match, err) {
+				return
+			}
+		}
+	}
+}
+
+func (n *Node) selectIndex(name string, options IndexOptions) (definition query.Definition, selection query.Selection, err error) {
+	position := slices.IndexFunc(n.indexDefinitions, func(definition query.Definition) bool { return definition.Name == name })
+	if position < 0 {
+		return definition, selection, fmt.Errorf("index %.64q is not declared on this node: %w", name, errNoIndex)
+	}
+	encode := func(value any) []byte {
+		if value == nil {
+			return nil
+		}
+		text, encodeError := json.Marshal(value)
+		err = errors.Join(err, encodeError)
+		return text
+	}
+	encodeAll := func(values []any) (texts [][]byte) {
+		for _, value := range values {
+			texts = append(texts, encode(&value))
+		}
+		return texts
+	}
+	conditions := query.Conditions{Equal: encodeAll(options.Equal), From: encode(options.From), To: encode(options.To), StartAfter: encodeAll(options.StartAfter)}
+	if definition = n.indexDefinitions[position]; err == nil {
+		selection, err = definition.Select(conditions)
+	}
+	if options.Limit < 0 {
+		err = fmt.Errorf("limit %d is negative", options.Limit)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return definition, selection, err
+}
+
+// noIndexError is an ErrNotFound that does not speak of a key.
+type noIndexError struct{}
+
+var errNoIndex error = noIndexError{}
+
+func (noIndexError) Error() string { return "declare it with --index or Options.Indexes" }
+
+func (noIndexError) Unwrap() error { return ErrNotFound }
+
+// newIndexSet returns the declared indexes of run, whose replica may be set later.
+func (n *Node) newIndexSet(run *replicaRun) *query.Set {
+	return query.NewSet(query.Config{
+		Definitions: n.indexDefinitions, Memory: n.readBudget.queryMemory, Logger: n.logger,
+		Directory: layout.Directory{FS: fileutil.Disk, Path: n.directories.indexes},
+		Source: query.Source{
+			Store: run.store, GetTimeline: func() uint64 { return run.getWatchTimeline(run.store.View()) },
+			NewDocumentReader: func() query.DocumentReader { return (&documentScanner{slots: n.readBudget.documentSlots}).readIndexed },
+			AcquirePackSlot: func() func() {
+				slot := <-n.readBudget.watchSlots
+				return func() { n.readBudget.watchSlots <- slot }
+			},
+		},
+	})
+}
+
+// updateIndexes waits until the replica is ready, since a catch-up would replace most of the rows that it writes before.
+func (run *replicaRun) updateIndexes() {
+	if run.waitFor(context.Background(), run.replica.Ready()) == nil {
+		run.indexes.Run(run.running)
+	}
+}
+
+// readIndexed is a query.DocumentReader. Above MaxDocumentBytes it merges no version, as mergeRecord does.
+func (s *documentScanner) readIndexed(scanner *store.Scanner, live []store.Entry) (query.Document, error) {
+	winner, err := scanner.ReadContent(live[0])
+	if err != nil {
+		return query.Document{}, err
+	}
+	if len(live) > 1 {
+		winner.Value = bytes.Clone(winner.Value)
+	}
+	defer s.startMerge(scanner, live, winner.Value)()
+	unmerged, err := mergeVersions(&s.merged, winner.Value, live, scanner.ReadContent)
+	if errors.Is(err, document.ErrTooLarge) {
+		unmerged, err = live[1:], s.merged.Parse(winner.Value, live[0].Version.Time)
+	}
+	if errors.Is(err, document.ErrNotDocument) {
+		return query.Document{}, nil
+	} else if err != nil {
+		return query.Document{}, err
+	}
+	return query.Document{Value: s.merged.EncodeObject(), ConflictCount: s.merged.CountConflicts() + len(unmerged)}, nil
+}

@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"sync"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+func (s *Server) handleIndex(x *exchange) error {
+	limit, limitError := x.parseInteger("limit", 0, 0, math.MaxInt)
+	isLive, watchError := x.parseBoolean("watch")
+	hasMarkers, markersError := x.parseBoolean("markers")
+	options, err := protocol.IndexQuery{
+		Equal: x.query["equal"], From: x.query.Get("from"), To: x.query.Get("to"), StartAfter: x.query.Get("start_after"), Limit: limit,
+	}.Parse()
+	if err = cmp.Or(limitError, watchError, markersError, err); err != nil {
+		return err
+	}
+	if isLive && x.request.Method != http.MethodHead {
+		return s.streamLiveQuery(x, options, hasMarkers)
+	}
+	return s.withStreamLease(func(x *exchange) error {
+		return streamDocuments(x, x.node.ScanIndex(x.request.Context(), x.parameter, options))
+	})(x)
+}
+
+// streamLiveQuery holds a stream lease only during a group of events. It starts the response with the first one, so that an early error has its own status code.
+func (s *Server) streamLiveQuery(x *exchange, options dagkv.IndexOptions, hasMarkers bool) error {
+	if err := x.admitWait(); err != nil {
+		return err
+	}
+	lease, err := x.reserve(s.streamBudget, streamReservationBytes)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := s.newWaitContext(x.request.Context())
+	// A space is no line, so a client that parses each line needs no code for the heartbeat.
+	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1), heartbeat: " "}
+	var flusher sync.WaitGroup
+	hasStarted := false
+	for event, eventError := range x.node.WatchIndex(ctx, x.parameter, options) {
+		if err = eventError; err == nil && lease == nil && len(event.Value) > unbudgetedEventBytes {
+			lease, err = x.reserve(s.streamBudget, streamReservationBytes)
+		}
+		if err != nil {
+			break
+		}
+		if !hasStarted {
+			hasStarted = true
+			x.Header().Set("Content-Type", contentTypeJSONLines)
+			x.Header().Set("X-Accel-Buffering", "no")
+			flusher.Go(func() { stream.flushUntilDone(ctx) })
+		}
+		if !event.Current || hasMarkers {
+			stream.appendText(func(buffer []byte) []byte {
+				return append(protocol.StreamIndexEvent(buffer, event, stream.sendBuffer), '\n')
+			})
+		}
+		if event.Current {
+			stream.flush("")
+			lease.Release()
+			lease = nil
+		}
+	}
+	isCanceled := ctx.Err() != nil && !x.isEvicted.Load()
+	cancel()
+	flusher.Wait()
+	if lease.Release(); !hasStarted {
+		return err
+	}
+	if stream.flush(""); isCanceled {
+		return nil
+	}
+	return err
+}

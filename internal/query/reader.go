@@ -1,0 +1,152 @@
+package query
+
+import (
+	"context"
+	"math"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// A page from an index costs one seek. One from a scan costs a pass over all documents, so it is larger if the budget allows.
+const indexPageBytes, scanPageBytes = 32 << 10, 1 << 20
+
+// Match is a document of a result. From a live query, a nil Value says that the key has left the result.
+type Match struct {
+	Key string
+	Document
+	// Versions are the live versions, and are valid until the next read.
+	Versions []store.Entry
+	// Digest covers Versions. It is 0 for a key that has left the result.
+	Digest uint64
+}
+
+// Reader reads a selection from one scanner of the index's prefix. It holds nothing of the index between two calls.
+type Reader struct {
+	index *Index
+	rows  *rowReader
+	// timeline is that before the scanner was opened.
+	timeline uint64
+	// rest is the part of the selection that follows candidates.
+	rest       Selection
+	candidates []candidate
+	maxCount   int
+	// end is that of the scanner, from the first read on.
+	end           uint64
+	reservedBytes int64
+}
+
+// NewReader must precede the opening of the scanner. limit, unless it is 0, is how many matches the caller will read.
+func (x *Index) NewReader(selection Selection, limit int) *Reader {
+	source := &x.set.config.Source
+	reader := &Reader{index: x, rows: source.newRowReader(x.definition), timeline: source.GetTimeline(), rest: selection, maxCount: math.MaxInt32 / 2}
+	if limit > 0 {
+		reader.maxCount = min(limit, reader.maxCount)
+	}
+	return reader
+}
+
+// Close releases the reader's memory. r may be nil.
+func (r *Reader) Close() {
+	if r != nil {
+		r.index.set.config.Memory.Release(r.reservedBytes)
+		r.reservedBytes = 0
+	}
+}
+
+// ReadMatch returns the next document in the order of the index, or the zero Match at the end.
+func (r *Reader) ReadMatch(ctx context.Context, scanner *store.Scanner) (Match, error) {
+	for r.end = scanner.GetEnd(); len(r.candidates) > 0 || r.rest.lower < r.rest.upper; {
+		if len(r.candidates) == 0 {
+			if err := r.readPage(ctx, scanner); err != nil {
+				return Match{}, err
+			}
+			continue
+		}
+		next := r.candidates[0]
+		r.candidates = r.candidates[1:]
+		if match, found, err := r.readKey(ctx, scanner, next.getKey()); found == next || err != nil {
+			return match, err
+		}
+	}
+	return Match{}, nil
+}
+
+// readKey returns the zero candidate for a key that has no document.
+func (r *Reader) readKey(ctx context.Context, scanner *store.Scanner, key string) (Match, candidate, error) {
+	if err := ctx.Err(); err != nil {
+		return Match{}, candidate{}, err
+	}
+	live, err := scanner.ReadKey([]byte(key))
+	if err != nil {
+		return Match{}, candidate{}, err
+	}
+	found, merged, err := r.rows.readRow(scanner, live)
+	if merged.Value == nil || err != nil {
+		return Match{}, candidate{}, err
+	}
+	return Match{key, merged, live, found.digest}, makeCandidate(found.members, key), nil
+}
+
+func (r *Reader) readPage(ctx context.Context, scanner *store.Scanner) error {
+	result := &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
+	changedKeys, isUsable := r.readIndex(result)
+	for _, key := range changedKeys {
+		match, found, err := r.readKey(ctx, scanner, key)
+		if err != nil {
+			return err
+		} else if match.Key != "" {
+			result.addCandidate(found)
+		}
+	}
+	if !isUsable {
+		result = &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
+		if err := r.scanCandidates(ctx, scanner, result); err != nil {
+			return err
+		}
+	}
+	result.trim()
+	// Candidates that fail their check must not make each page short.
+	r.candidates, r.rest.lower, r.maxCount = result.candidates, result.upper, math.MaxInt32/2
+	return nil
+}
+
+// readIndex adds the candidates of the index to result, and returns the keys whose rows may differ in the scanner's view.
+// The index may be older or newer than that view.
+func (r *Reader) readIndex(result *page) (changedKeys []string, isUsable bool) {
+	source := &r.index.set.config.Source
+	current, err := r.index.table.readCandidates(result)
+	if err != nil || !current.isValid(r.timeline) || source.GetTimeline() != r.timeline {
+		return nil, false
+	}
+	end := max(current.last, r.end)
+	changedKeys, next, err := source.listChangedKeys(r.index.definition.Prefix, min(current.first, r.end), end)
+	if err != nil || next < end {
+		return nil, false
+	}
+	return changedKeys, true
+}
+
+func (r *Reader) scanCandidates(ctx context.Context, scanner *store.Scanner, result *page) error {
+	if r.reservedBytes == 0 && r.index.set.config.Memory.TryAcquire(2*scanPageBytes) {
+		r.reservedBytes = 2 * scanPageBytes
+	}
+	if r.reservedBytes > 0 {
+		result.maxBytes = scanPageBytes
+	}
+	if err := scanner.MoveTo(nil); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		key, live, err := scanner.Next()
+		if key == nil || err != nil {
+			return err
+		}
+		found, _, err := r.rows.readRow(scanner, live)
+		if err != nil {
+			return err
+		} else if found.members != "" {
+			result.addCandidate(makeCandidate(found.members, string(key)))
+		}
+	}
+	return ctx.Err()
+}
