@@ -24,7 +24,7 @@ func main() {
 func runScenario() error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	pair, err := devices.StartPair(ctx)
+	pair, err := devices.StartPair(ctx, assignmentIndex)
 	if err != nil {
 		return err
 	}
@@ -41,6 +41,9 @@ func runScenario() error {
 		return err
 	}
 	if err := printOrders(ctx, pair.Technician, mine, created); err != nil {
+		return err
+	}
+	if err := showOfficeAccess(ctx, pair, colleague.Technician); err != nil {
 		return err
 	}
 

@@ -6,6 +6,7 @@ func Example() {
 	// 1. The dispatcher assigns three orders. Ana's tablet lists her orders for today.
 	//    1042 Noisy fan: normal, assigned, 0 minutes
 	//    1043 Leaking valve: normal, assigned, 0 minutes
+	//    The office's read token finds orders/1044 for ben. Its deletion is forbidden: true.
 	// 2. Offline, Ana completes 1042 in 45 minutes. Later the dispatcher books 10 on it, marks it urgent and on site, and swaps the other two.
 	// 3. The tablet reconnects. The minutes add up, and the higher rank decides the status.
 	//    1042 Noisy fan: urgent, completed, 55 minutes

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"net/url"
 	"strings"
 
 	"github.com/norvane/dagkv"
@@ -32,11 +30,9 @@ type order struct {
 	Conflicts []dagkv.Conflict `json:"-"`
 }
 
-func buildIndexPrefix(a assignment) string {
-	return "assigned/" + url.PathEscape(a.Technician) + "/" + a.Day + "/"
-}
+// assignmentIndex lists the orders by technician and day.
+var assignmentIndex = dagkv.Index{Name: "assignments", Prefix: "orders/", Members: []string{"/assignment/technician", "/assignment/day"}}
 
-// patchOrder writes changes, and the index key of a new assignment in the same batch.
 func patchOrder(ctx context.Context, node *dagkv.Node, changes order) (dagkv.WriteResult, error) {
 	operation := dagkv.Operation{Key: "orders/" + changes.ID}
 	if changes.Minutes != 0 {
@@ -49,11 +45,7 @@ func patchOrder(ctx context.Context, node *dagkv.Node, changes order) (dagkv.Wri
 	if operation.Patch = patch; changes.Status != "" {
 		operation.Ranks = map[string]uint32{"status": statusRanks[changes.Status]}
 	}
-	batch := []dagkv.Operation{operation}
-	if changes.Assignment != (assignment{}) {
-		batch = append(batch, dagkv.Operation{Key: buildIndexPrefix(changes.Assignment) + changes.ID})
-	}
-	return node.Apply(ctx, batch)
+	return node.Apply(ctx, []dagkv.Operation{operation})
 }
 
 // confirmStatus clears the conflicts of an order's status. It returns dagkv.ErrConditionFailed if another edit arrives after its read.
@@ -70,27 +62,20 @@ func confirmStatus(ctx context.Context, node *dagkv.Node, id, status string) (da
 	return node.Apply(ctx, []dagkv.Operation{{Key: document.Key, Patch: patch, Ranks: ranks, IfVersions: document.Versions}})
 }
 
-// listOrders returns a technician's orders for one day. Index keys are never deleted, so it checks each against its order.
+// listOrders returns a technician's orders for one day. WatchIndex with the same options would keep the list current.
 func listOrders(ctx context.Context, node *dagkv.Node, selected assignment) (orders []order, err error) {
-	prefix := buildIndexPrefix(selected)
-	for record, err := range node.Scan(ctx, dagkv.ScanOptions{Prefix: prefix}) {
-		if err != nil {
-			return nil, err
+	for document, err := range node.ScanIndex(ctx, assignmentIndex.Name, dagkv.IndexOptions{Equal: []any{selected.Technician, selected.Day}}) {
+		if err == nil && document.ConflictCount > 0 {
+			document, err = node.GetDocument(ctx, document.Key) // A scan only counts the conflicts.
 		}
-		current := order{ID: strings.TrimPrefix(record.Key, prefix)}
-		document, err := node.GetDocument(ctx, "orders/"+current.ID)
-		if errors.Is(err, dagkv.ErrNotFound) {
-			continue
-		}
+		current := order{ID: strings.TrimPrefix(document.Key, assignmentIndex.Prefix), Conflicts: document.Conflicts}
 		if err == nil {
 			err = json.Unmarshal(document.Value, &current)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if current.Conflicts = document.Conflicts; current.Assignment == selected {
-			orders = append(orders, current)
-		}
+		orders = append(orders, current)
 	}
 	return orders, nil
 }

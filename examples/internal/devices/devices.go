@@ -21,11 +21,12 @@ const (
 type Pair struct {
 	directory              string
 	Dispatcher, Technician *dagkv.Node
+	indexes                []dagkv.Index
 }
 
-// StartPair starts a relay for the dispatcher, and a tablet for the technician that is connected to it.
-func StartPair(ctx context.Context) (_ *Pair, err error) {
-	d := &Pair{}
+// StartPair starts a relay for the dispatcher, and a tablet for the technician that is connected to it. Both declare indexes.
+func StartPair(ctx context.Context, indexes ...dagkv.Index) (_ *Pair, err error) {
+	d := &Pair{indexes: indexes}
 	if d.directory, err = os.MkdirTemp("", "dagkv-example-"); err != nil {
 		return nil, err
 	}
@@ -72,7 +73,7 @@ func (d *Pair) enrollDevices() error {
 
 func (d *Pair) buildOptions(name string) dagkv.Options {
 	path := filepath.Join(d.directory, name)
-	return dagkv.Options{DataDirectory: path, CredentialsFile: path + ".pem", DisableDiscovery: true, DisableMDNS: true}
+	return dagkv.Options{DataDirectory: path, CredentialsFile: path + ".pem", DisableDiscovery: true, DisableMDNS: true, Indexes: d.indexes}
 }
 
 // ReopenTechnician restarts the tablet. Without peers it is offline.
