@@ -84,7 +84,7 @@ func (n *Node) ScanIndex(ctx context.Context, name string, options IndexOptions)
 func (n *Node) WatchIndex(ctx context.Context, name string, options IndexOptions) iter.Seq2[IndexEvent, error] {
 	return func(yield func(IndexEvent, error) bool) {
 		definition, selection, err := n.selectIndex(name, options)
-		w := &indexWatcher{node: n, definition: definition, live: query.NewLive(selection, options.Limit, n.readBudget.queryMemory), yield: yield, needsMarker: true}
+		w := &indexWatcher{node: n, definition: definition, live: query.NewLive(selection, options.Limit, n.readBudget.liveQueryMemory), yield: yield, needsMarker: true}
 		defer w.live.Close()
 		for hasStarted := false; err == nil; hasStarted = true {
 			run := n.getRun()
@@ -239,7 +239,7 @@ func (noIndexError) Unwrap() error { return ErrNotFound }
 // newIndexSet returns the declared indexes of run, whose replica may be set later.
 func (n *Node) newIndexSet(run *replicaRun) *query.Set {
 	return query.NewSet(query.Config{
-		Definitions: n.indexDefinitions, Memory: n.readBudget.queryMemory, Logger: n.logger,
+		Definitions: n.indexDefinitions, ScanSlots: n.readBudget.queryScanSlots, Logger: n.logger,
 		Directory: layout.Directory{FS: fileutil.Disk, Path: n.directories.indexes},
 		Source: query.Source{
 			Store: run.store, GetTimeline: func() uint64 { return run.getWatchTimeline(run.store.View()) },

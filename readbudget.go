@@ -28,18 +28,18 @@ type readLimits struct {
 	changeFeedCount int64
 	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers read at once, and historyCount those of key histories.
 	watcherCount, historyCount int
-	// queryBytes bounds the keys of the results of live queries, and the candidates of queries that have to scan.
-	queryBytes int64
+	// liveQueryBytes bounds the keys of the results of live queries.
+	liveQueryBytes int64
 }
 
 var (
 	tabletReadLimits = readLimits{
 		resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3,
-		packReaderCount: 4, changeFeedCount: 4, watcherCount: 2, historyCount: 1, queryBytes: 16 << 20,
+		packReaderCount: 4, changeFeedCount: 4, watcherCount: 2, historyCount: 1, liveQueryBytes: 16 << 20,
 	}
 	relayReadLimits = readLimits{
 		resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32,
-		packReaderCount: 32, changeFeedCount: 256, watcherCount: 2, historyCount: 2, queryBytes: 512 << 20,
+		packReaderCount: 32, changeFeedCount: 256, watcherCount: 2, historyCount: 2, liveQueryBytes: 512 << 20,
 	}
 )
 
@@ -64,7 +64,8 @@ type readBudget struct {
 	// documentSlots and patchSlots are separate, so that a stalled commit delays no read.
 	documentSlots chan struct{}
 	patchSlots    *semaphore.Weighted
-	queryMemory   *semaphore.Weighted
+
+	liveQueryMemory, queryScanSlots *semaphore.Weighted
 
 	// mutex guards scanGroups and the members of each group.
 	mutex      sync.Mutex
@@ -91,8 +92,10 @@ func newReadBudget(isRelay bool) *readBudget {
 		resultSlots:   make(chan struct{}, limits.resultCount),
 		documentSlots: make(chan struct{}, limits.resultCount),
 		patchSlots:    semaphore.NewWeighted(int64(limits.resultCount)),
-		queryMemory:   semaphore.NewWeighted(limits.queryBytes),
 		scanGroups:    make(map[any]*scanGroup),
+
+		liveQueryMemory: semaphore.NewWeighted(limits.liveQueryBytes),
+		queryScanSlots:  semaphore.NewWeighted(int64(limits.resultCount)),
 	}
 }
 

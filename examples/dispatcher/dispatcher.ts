@@ -12,7 +12,11 @@ const database = new sqlite.Database(process.argv[2] ?? "orders.db");
 
 // A deleted key keeps its row, with a null value, since an edit that has lost to the deletion can still arrive.
 function applyRecord({ key, version, value }: KeyRecord): void {
-	database.run("INSERT INTO orders VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET version = ?2, value = ?3 WHERE version <= ?2", [key, version, value ?? null]);
+	database.run("INSERT INTO orders VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET version = ?2, value = ?3 WHERE version <= ?2", [
+		key,
+		version,
+		value ?? null,
+	]);
 }
 
 function applyChange(change: Change): void {
@@ -45,7 +49,9 @@ async function mirrorFeed(): Promise<void> {
 	const since = database.get("SELECT cursor FROM feed")?.cursor?.toString();
 	const options = { params: { query: { prefix: "orders/", gaps: true } }, parseAs: "stream" } as const;
 	// A cursor can be too long for a URL, so it is the body.
-	const { data, error, response } = await (since ? client.POST("/v1/changes", { ...options, body: since, bodySerializer: (body) => body }) : client.GET("/v1/changes", options));
+	const { data, error, response } = await (since
+		? client.POST("/v1/changes", { ...options, body: since, bodySerializer: (body) => body })
+		: client.GET("/v1/changes", options));
 	if (response.status === 410 && since) {
 		database.exec("DELETE FROM orders; DELETE FROM feed");
 		return mirrorFeed();

@@ -31,8 +31,8 @@ type Reader struct {
 	candidates []candidate
 	maxCount   int
 	// end is that of the scanner, from the first read on.
-	end           uint64
-	reservedBytes int64
+	end         uint64
+	hasScanSlot bool
 }
 
 // NewReader must precede the opening of the scanner. limit, unless it is 0, is how many matches the caller will read.
@@ -47,9 +47,9 @@ func (x *Index) NewReader(selection Selection, limit int) *Reader {
 
 // Close releases the reader's memory. r may be nil.
 func (r *Reader) Close() {
-	if r != nil {
-		r.index.set.config.Memory.Release(r.reservedBytes)
-		r.reservedBytes = 0
+	if r != nil && r.hasScanSlot {
+		r.index.set.config.ScanSlots.Release(1)
+		r.hasScanSlot = false
 	}
 }
 
@@ -127,10 +127,8 @@ func (r *Reader) readIndex(result *page) (changedKeys []string, isUsable bool) {
 }
 
 func (r *Reader) scanCandidates(ctx context.Context, scanner *store.Scanner, result *page) error {
-	if r.reservedBytes == 0 && r.index.set.config.Memory.TryAcquire(2*scanPageBytes) {
-		r.reservedBytes = 2 * scanPageBytes
-	}
-	if r.reservedBytes > 0 {
+	r.index.set.requestUpdate()
+	if r.hasScanSlot = r.hasScanSlot || r.index.set.config.ScanSlots.TryAcquire(1); r.hasScanSlot {
 		result.maxBytes = scanPageBytes
 	}
 	if err := scanner.MoveTo(nil); err != nil {

@@ -32,9 +32,9 @@ type Config struct {
 	Definitions []Definition
 	// Directory belongs to the Set, which removes whatever Definitions do not declare.
 	Directory layout.Directory
-	// Memory is the budget in bytes of the keys of live queries, and of the pages of queries that scan.
-	Memory *semaphore.Weighted
-	Logger *slog.Logger
+	// ScanSlots bounds the queries that scan with large pages, each of which takes up to 2 MiB.
+	ScanSlots *semaphore.Weighted
+	Logger    *slog.Logger
 }
 
 // Set is the declared indexes of one open store. A failure of their files only makes queries slower.
@@ -42,13 +42,15 @@ type Set struct {
 	config          Config
 	indexes         []*Index
 	maxUnsavedBytes int
+	// updateRequests has an element once a query has found its index unusable.
+	updateRequests chan struct{}
 	// mutex is held by whatever changes an index.
 	mutex sync.Mutex
 }
 
 // NewSet returns a set whose queries scan until Open or Run has opened their index.
 func NewSet(config Config) *Set {
-	s := &Set{config: config, maxUnsavedBytes: maxUnsavedBytes / max(1, len(config.Definitions))}
+	s := &Set{config: config, maxUnsavedBytes: maxUnsavedBytes / max(1, len(config.Definitions)), updateRequests: make(chan struct{}, 1)}
 	for _, definition := range config.Definitions {
 		x := &Index{definition: definition, set: s, rows: config.newRowReader(definition)}
 		x.table.directory, x.table.cacheBytes = config.Directory.GetChild(definition.getDirectoryName()), int64(cacheBytes/len(config.Definitions))
@@ -72,11 +74,12 @@ func (s *Set) Open() {
 	}
 }
 
+// removeUndeclared also makes earlier removals durable.
 func (s *Set) removeUndeclared() error {
-	names, err := s.config.Directory.List()
-	if len(names) == 0 {
+	if exists, err := s.config.Directory.Contains("."); !exists {
 		return err
 	}
+	names, err := s.config.Directory.List()
 	for _, name := range names {
 		if !slices.ContainsFunc(s.indexes, func(x *Index) bool { return x.definition.getDirectoryName() == name }) {
 			err = errors.Join(err, s.config.Directory.GetChild(name).RemoveAll())
@@ -106,6 +109,7 @@ func (s *Set) Run(ctx context.Context) {
 			delay = updateInterval
 			select {
 			case <-view.Superseded():
+			case <-s.updateRequests:
 			case <-ctx.Done():
 			}
 		}
@@ -126,6 +130,13 @@ func (s *Set) updateAll(ctx context.Context) (more bool, err error) {
 		}
 	}
 	return more, err
+}
+
+func (s *Set) requestUpdate() {
+	select {
+	case s.updateRequests <- struct{}{}:
+	default:
+	}
 }
 
 // CountCurrent returns how many indexes describe the newest view.

@@ -114,7 +114,7 @@ func (t *table) close() {
 	t.db, t.cursor, t.savedCursor, t.unsaved, t.unsavedBytes = nil, cursor{}, cursor{}, nil, 0
 }
 
-// remove closes the table, and durably removes its files.
+// remove closes the table, and removes its files.
 func (t *table) remove() error {
 	t.close()
 	err := errors.Join(t.directory.RemoveAll(), t.getCopyDirectory().RemoveAll())

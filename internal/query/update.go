@@ -21,6 +21,8 @@ type Index struct {
 	rows *rowReader
 	// sweep is nil while the index follows the log.
 	sweep *sweep
+	// hasReportedFailure lasts until a sweep has ended.
+	hasReportedFailure bool
 }
 
 // sweep compares each key's live versions with its row. It builds an index, and also repairs one after whatever the log does not have:
@@ -65,7 +67,10 @@ func (x *Index) update(ctx context.Context) (more bool, err error) {
 func (x *Index) prepareTable() error {
 	t := &x.table
 	if t.hasFailed.Load() {
-		t.logger.Warn("the files of a declared index are damaged; rebuilding it")
+		if !x.hasReportedFailure {
+			t.logger.Warn("the files of a declared index are damaged or cannot be written; rebuilding it")
+		}
+		x.hasReportedFailure = true
 		if err := x.remove(); err != nil {
 			return err
 		}
@@ -158,7 +163,7 @@ func (x *Index) sweepPage(ctx context.Context, scanner *store.Scanner) (err erro
 	for keyCount := 0; err == nil && saved.Error() == nil && keyCount < sweepPageKeys && !x.isFull(); keyCount++ {
 		if key == nil && !saved.Valid() {
 			x.table.setCursor(x.sweep.cursor)
-			x.sweep = nil
+			x.sweep, x.hasReportedFailure = nil, false
 			return nil
 		}
 		current, currentLive, change := string(key), live, rowChange{}
