@@ -412,3 +412,28 @@ func TestEachDatasetHasItsIndexUntilItIsLeft(t *testing.T) {
 	}
 	fleet.waitForErasure("tablet", "north")
 }
+
+// Only the verification reads the damaged table, which has the values under key/.
+func TestLiveQueryContinuesAcrossARebuildOfTheStore(t *testing.T) {
+	fleet, workload := newTestFleet(t), jobWorkload{rand.New(rand.NewPCG(1, 44))}
+	fleet.configure = declareJobIndex
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	importChain(t, relay, "key/", 120_000)
+	waitUntil(t, "the store has a checkpoint", func() bool {
+		tables, _ := filepath.Glob(filepath.Join(fleet.options["relay"].DataDirectory, "index", "[0-9]*.sst"))
+		return len(tables) > 0
+	})
+	workload.writeBatches(t, relay, 10)
+	requireNoError(t, relay.Close())
+	fleet.damageIndex("relay", flipMiddleByte)
+	relay = fleet.openReady("relay", identity.RoleRelay)
+	mirror := startLiveMirror(t, relay, dagkv.IndexOptions{})
+	mirror.waitUntilEqual(t, relay)
+	requireFailedVerify(t, relay)
+	waitUntil(t, "the store is rebuilt", func() bool { return relay.Status().Counters.IndexRebuilds == 1 })
+	requireNoError(t, relay.WaitUntilReady(newTestContext(t)))
+	workload.writeBatches(t, relay, 10)
+	mirror.waitUntilEqual(t, relay)
+	waitForIndex(t, relay)
+	workload.checkQueries(t, relay, "the rebuild")
+}
