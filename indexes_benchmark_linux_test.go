@@ -61,6 +61,10 @@ func BenchmarkIndex(b *testing.B) {
 				for run(); tablet.Status().MergedBlocks < relay.Status().MergedBlocks || tablet.CountCurrentIndexes() < indexCount; {
 					time.Sleep(20 * time.Millisecond)
 				}
+				// The store's background work belongs to the phase that has caused it.
+				for previous := start; readCPUTime()-previous > 30*time.Millisecond; time.Sleep(2 * time.Second) {
+					previous = readCPUTime()
+				}
 				b.ReportMetric(float64((readCPUTime()-start).Microseconds())/float64(count), "cpu-µs/"+unit)
 			}
 			measure("joined-document", documentCount, func() {
