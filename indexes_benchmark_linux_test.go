@@ -20,6 +20,13 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// waitUntilProcessIsIdle adds the store's background work to the phase that has caused it.
+func waitUntilProcessIsIdle() {
+	for previous := time.Duration(0); readCPUTime()-previous > 30*time.Millisecond; time.Sleep(2 * time.Second) {
+		previous = readCPUTime()
+	}
+}
+
 // BenchmarkIndex reports the CPU time of the whole process, with and without an index on the tablet. Run it with -benchtime 1x.
 func BenchmarkIndex(b *testing.B) {
 	const documentCount, technicianCount, backlogCount, liveCount, queryCount = 170_000, 500, 75_000, 1000, 1000
@@ -61,10 +68,7 @@ func BenchmarkIndex(b *testing.B) {
 				for run(); tablet.Status().MergedBlocks < relay.Status().MergedBlocks || tablet.CountCurrentIndexes() < indexCount; {
 					time.Sleep(20 * time.Millisecond)
 				}
-				// The store's background work belongs to the phase that has caused it.
-				for previous := start; readCPUTime()-previous > 30*time.Millisecond; time.Sleep(2 * time.Second) {
-					previous = readCPUTime()
-				}
+				waitUntilProcessIsIdle()
 				b.ReportMetric(float64((readCPUTime()-start).Microseconds())/float64(count), "cpu-µs/"+unit)
 			}
 			measure("joined-document", documentCount, func() {

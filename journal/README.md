@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Tickets for HTTP writes](tickets.md)
 - [Documents](documents.md)
 - [Documents with a dot per leaf](document-dots.md)
+- [Declared indexes and live queries](indexes.md)
 - [Importing files: check first, then save](file-imports.md)
 - [Naming a write on a replica without history](positions.md)
 - [The change feed, key history and revert](change-feed.md)
