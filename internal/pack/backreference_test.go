@@ -93,6 +93,25 @@ func TestBackReferencesKeepLaggingWritesSmall(t *testing.T) {
 	}
 }
 
+func TestLongWindowNamesTheParentsOfLateBlocks(t *testing.T) {
+	const siblingCount, maxBytesPerSibling = 20, 2
+	packs := buildLaggingPacks(t, (pack.LongWindowSize+2*pack.WindowSize)/laggingPackBlocks, pack.LongWindowSize/3, siblingCount)
+	var encoder pack.StreamEncoder
+	var decoder pack.StreamDecoder
+	encoder.UseLongWindow()
+	decoder.UseLongWindow()
+	for index, p := range packs {
+		header := encoder.AppendHeader(nil, p)
+		received, err := receivePack(&decoder, header, p.Payload)
+		if requireNoError(t, err); !slices.Equal(received.Table, p.Table) || !slices.Equal(received.Dots, p.Dots) {
+			t.Fatalf("pack %d has other blocks or parents at the receiver", index)
+		}
+		if size := (len(header) - len(p.Links)) / p.Len(); size > siblingCount*maxBytesPerSibling {
+			t.Fatalf("a block of pack %d takes %d bytes of the header, expected at most %d", index, size, siblingCount*maxBytesPerSibling)
+		}
+	}
+}
+
 // The index has blocks that these streams lack: they start late, skip a pack, or are told to forget.
 func TestBackReferencesStayWithinTheirRun(t *testing.T) {
 	packs, index := buildLaggingPacks(t, 60, 500, 20), new(pack.ReferenceIndex)

@@ -138,11 +138,11 @@ func TestStreamWindow(t *testing.T) {
 		encoder.AppendHeader(nil, p)
 	}
 	for i, entry := range entries {
-		if expected := i >= len(entries)-pack.WindowSize; encoder.Knows(entry.Hash) != expected {
+		if expected := i >= len(entries)-pack.WindowSize; encoder.Knows(getLink(&entry)) != expected {
 			t.Fatalf("Knows(block %d of %d) is not %t", i, len(entries), expected)
 		}
 	}
-	if encoder.Forget(); encoder.Knows(entries[len(entries)-1].Hash) {
+	if encoder.Forget(); encoder.Knows(getLink(&entries[len(entries)-1])) {
 		t.Fatal("the last block is known after Forget")
 	}
 }

@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,40 +12,15 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 )
 
-// WindowSize is the number of recent hashes that both ends of a stream remember.
-const WindowSize = 2048
-
 // MaxStreamHeaderBytes limits what StreamEncoder.AppendHeader appends.
 const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + max(maxTrainedDictionaryBytes, maxReferenceBytes) + 64
 
-// window numbers every hash that a stream has introduced or carried. The last
-// WindowSize of them can be named by that number.
-type window struct {
-	links []block.Link
-	count uint64
-}
-
-func (w *window) push(link block.Link) {
-	if len(w.links) < WindowSize {
-		w.links = append(w.links, link)
-	} else {
-		w.links[w.count%WindowSize] = link
-	}
-	w.count++
-}
-
-// StreamEncoder writes pack headers for one ordered stream. A header omits the
-// hashes of the blocks, which the receiver computes, and names external parents
-// as runs in the window: a token 0 and a full hash, or (distance, length - 1).
+// StreamEncoder writes pack headers for one ordered stream. A header omits the hashes of the blocks, which the
+// receiver computes, and names external parents as runs in the window, or else by a token 0 and a full hash.
 // The dots of those full hashes and of the blocks come last.
 type StreamEncoder struct {
-	window window
+	window windowIndex
 	dots   dotEncoder
-	// The window is indexed by hash chains, newest first, which need no removal. A link is
-	// a number plus one: newest holds the first of each bucket, and older the next of each window entry.
-	newest, older []uint64
-	// forgotten is the number below which the window is not searched.
-	forgotten uint64
 	// forgottenParentCount is how many parents the last pack has introduced although the window was full.
 	forgottenParentCount int
 	run                  referenceRun
@@ -58,21 +32,8 @@ type StreamEncoder struct {
 	trainedID block.ID
 }
 
-func selectBucket(hash *block.Hash) uint16 { return binary.LittleEndian.Uint16(hash[:]) % WindowSize }
-
-// findNumber returns the latest number of hash, if that is in the window.
-func (e *StreamEncoder) findNumber(hash *block.Hash) (uint64, bool) {
-	if e.newest == nil {
-		return 0, false
-	}
-	oldest := max(e.forgotten, e.window.count-uint64(len(e.window.links)))
-	for link := e.newest[selectBucket(hash)]; link > oldest; link = e.older[(link-1)%WindowSize] {
-		if e.window.links[(link-1)%WindowSize].Hash == *hash {
-			return link - 1, true
-		}
-	}
-	return 0, false
-}
+// UseLongWindow must precede the first pack, and requires StreamDecoder.UseLongWindow at the receiver.
+func (e *StreamEncoder) UseLongWindow() { e.window.size = LongWindowSize }
 
 // AppendHeader appends the wire form of all of p but its payload. It requires DecodeLinks.
 func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
@@ -98,30 +59,37 @@ var ascendingIndexes = func() (indexes [MaxTableSize]uint16) {
 // appendTable appends the externals with the given table indexes, and the dots.
 func (e *StreamEncoder) appendTable(buffer []byte, p *Pack, externals []uint16) []byte {
 	var introduced []int
-	for len(externals) > 0 {
-		hash := &p.Table[externals[0]]
-		number, found := e.findNumber(hash)
-		length := 0
-		for found && length < len(externals) && number+uint64(length) < e.window.count &&
-			e.window.links[(number+uint64(length))%WindowSize] == p.GetLink(int(externals[length])) {
+	for previous := 0; len(externals) > 0; {
+		distance, length := e.window.findDistance(p.GetLink(int(externals[0]))), 1
+		for length < min(distance, len(externals)) && e.window.hasLinkAt(distance-length, p.GetLink(int(externals[length]))) {
 			length++
 		}
-		if length > 0 {
-			buffer = codec.AppendUints(buffer, e.window.count-number, uint64(length-1))
+		if distance == 0 {
+			buffer, introduced = append(append(buffer, 0), p.Table[externals[0]][:]...), append(introduced, int(externals[0]))
 		} else {
-			buffer, introduced = append(binary.AppendUvarint(buffer, 0), hash[:]...), append(introduced, int(externals[0]))
+			buffer, previous = appendWindowRun(buffer, int64(distance-previous), length), distance-length
 		}
-		externals = externals[max(length, 1):]
+		externals = externals[length:]
 	}
 	if e.run, e.forgottenParentCount = (referenceRun{}), 0; e.IsWindowFull() {
 		e.forgottenParentCount = len(introduced)
 	}
 	dots := make([]block.Dot, 0, len(introduced)+p.Len())
 	for _, tableIndex := range p.appendBlockIndexes(introduced) {
-		e.push(p.GetLink(tableIndex))
+		e.window.push(p.GetLink(tableIndex))
 		dots = append(dots, p.Dots[tableIndex])
 	}
 	return e.dots.appendDots(buffer, dots)
+}
+
+// appendWindowRun appends a token, whose low bit says that a length of at least 2 follows. Its other bits are one more than
+// the zigzag form of difference, which is to the distance after the previous run. The parents of a late branch take a byte each.
+func appendWindowRun(buffer []byte, difference int64, length int) []byte {
+	token := (uint64(difference<<1^difference>>63) + 1) << 1
+	if length == 1 {
+		return codec.AppendUints(buffer, token)
+	}
+	return codec.AppendUints(buffer, token|1, uint64(length-2))
 }
 
 // appendBlockIndexes appends the table index of each block.
@@ -133,26 +101,14 @@ func (p *Pack) appendBlockIndexes(tableIndexes []int) []int {
 	return tableIndexes
 }
 
-// Knows reports whether the stream has recently carried or introduced hash.
-func (e *StreamEncoder) Knows(hash block.Hash) bool {
-	_, found := e.findNumber(&hash)
-	return found
-}
+// Knows reports whether the stream has recently carried or introduced link.
+func (e *StreamEncoder) Knows(link block.Link) bool { return e.window.findDistance(link) > 0 }
 
-// IsWindowFull reports whether the stream has carried or introduced WindowSize hashes that it has not forgotten.
-func (e *StreamEncoder) IsWindowFull() bool { return e.window.count-e.forgotten >= WindowSize }
+// IsWindowFull reports whether further links displace earlier ones.
+func (e *StreamEncoder) IsWindowFull() bool { return e.window.isFull() }
 
 // Forget makes later packs introduce their external parents again.
-func (e *StreamEncoder) Forget() { e.forgotten, e.run = e.window.count, referenceRun{} }
-
-func (e *StreamEncoder) push(link block.Link) {
-	if e.newest == nil {
-		e.newest, e.older = make([]uint64, WindowSize), make([]uint64, WindowSize)
-	}
-	newest := &e.newest[selectBucket(&link.Hash)]
-	e.older[e.window.count%WindowSize], *newest = *newest, e.window.count+1
-	e.window.push(link)
-}
+func (e *StreamEncoder) Forget() { e.window, e.run = windowIndex{size: e.window.size}, referenceRun{} }
 
 // StreamDecoder mirrors a StreamEncoder.
 type StreamDecoder struct {
@@ -175,6 +131,9 @@ type StreamDecoder struct {
 	// run is nil unless the last pack had back references.
 	run *runHistory
 }
+
+// UseLongWindow must precede the first pack.
+func (d *StreamDecoder) UseLongWindow() { d.window.size = LongWindowSize }
 
 // Incoming is a decompressed pack whose hashes are not yet known.
 type Incoming struct {
@@ -303,18 +262,26 @@ func (d *StreamDecoder) pushLinks(p *Pack, tableIndexes []int) {
 
 // readTable reads the externals with the given table indexes, and the dots. It returns the table indexes that enter the window.
 func (d *StreamDecoder) readTable(p *Pack, externals []uint16, reader *codec.Reader) (introduced []int, err error) {
-	for len(externals) > 0 && reader.Err() == nil {
-		distance := reader.Count(len(d.window.links))
-		if distance == 0 {
+	for distance := 0; len(externals) > 0 && reader.Err() == nil; {
+		token, length := reader.Count(4*LongWindowSize+3), 1
+		if token == 0 {
 			reader.Fill(p.Table[externals[0]][:])
 			introduced, externals = append(introduced, int(externals[0])), externals[1:]
 			continue
 		}
-		for i := range 1 + reader.Count(min(distance, len(externals))-1) {
-			link := &d.window.links[(d.window.count-uint64(distance-i))%WindowSize]
-			p.Table[externals[0]], p.Dots[externals[0]] = link.Hash, link.Dot
-			externals = externals[1:]
+		if token&1 == 1 {
+			length = 2 + reader.Count(len(externals))
 		}
+		zigzag := token>>1 - 1
+		if distance += zigzag>>1 ^ -(zigzag & 1); zigzag < 0 || distance > len(d.window.links) || length > min(distance, len(externals)) {
+			reader.Failf("a run of %d of %d externals has the distance %d in a window of %d links", length, len(externals), distance, len(d.window.links))
+			break
+		}
+		for _, tableIndex := range externals[:length] {
+			link := d.window.getLink(distance)
+			p.Table[tableIndex], p.Dots[tableIndex], distance = link.Hash, link.Dot, distance-1
+		}
+		externals = externals[length:]
 	}
 	introduced = p.appendBlockIndexes(introduced)
 	dots := make([]block.Dot, len(introduced))

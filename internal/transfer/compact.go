@@ -213,8 +213,8 @@ func (d *Sender) countForgottenParents(p *pack.Pack) (count int) {
 	if !d.encoder.IsWindowFull() || p.Len() < minLaggingPackBlocks {
 		return 0
 	}
-	for _, hash := range p.Externals() {
-		if !d.encoder.Knows(hash) {
+	for index := range p.ExternalCount {
+		if !d.encoder.Knows(p.GetLink(index)) {
 			count++
 		}
 	}

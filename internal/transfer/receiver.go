@@ -97,10 +97,13 @@ type assembly struct {
 func (a *assembly) countPayloadBytes() int { return a.spooledSize + len(a.payload) }
 
 // NewReceiver returns the receiver of a new connection. All receivers of a node share partials and dictionaries.
-func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string) *Receiver {
+func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string, isPeerRelay bool) *Receiver {
 	r := &Receiver{WaitCount: new(atomic.Int32), budgets: &s.budgets, partials: partials, peerName: peerName, logger: s.config.Logger, bases: baseReader{store: s.config.Store}}
 	if !s.config.IsRelay { // A relay never asks for compact packs, and so refuses them.
 		r.decoder.Bases, r.decoder.Dictionaries = &r.bases, dictionaries
+		if isPeerRelay {
+			r.decoder.UseLongWindow()
+		}
 	}
 	return r
 }

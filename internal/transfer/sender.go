@@ -116,7 +116,9 @@ type servedFetch struct {
 // NewSender returns the sender of a new connection to the named relay or tablet.
 func (s *Server) NewSender(host Host, peerName string, isPeerRelay bool) *Sender {
 	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isPeerRelay: isPeerRelay}
-	d.flow.window = InitialWindowBytes
+	if d.flow.window = InitialWindowBytes; s.config.IsRelay && !isPeerRelay {
+		d.encoder.UseLongWindow()
+	}
 	return d
 }
 
