@@ -30,6 +30,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Work that short connections repeat](short-connections.md)
 - [Stalls on ordinary links](link-stalls.md)
 - [What a write costs at a depot's rate](low-rates.md)
+- [Late branches, and the cost of a live write](live-path.md)
 - [Streams that overlap on a tablet](overlapping-streams.md)
 - [Bounding the control plane](control-plane.md)
 - [A relay under overload](overload.md)

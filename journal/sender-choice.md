@@ -69,4 +69,4 @@ The aim was fewer lines, and there are 142 more. The budget of holes accounts fo
 ## Not done
 
 Late branches still cost every tablet extra bytes (`late_branches_cost_extra_bytes`). By the code, their parents have left the stream's window of 2,048 hashes, and back references reach only blocks of the current run,
-which starts after those parents were sent. A fix must let the receiver resolve older parents, from a longer history of the stream or from its index. Nothing was measured.
+which starts after those parents were sent. A fix must let the receiver resolve older parents, from a longer history of the stream or from its index. [A longer window](live-path.md) has since done that.
