@@ -79,12 +79,15 @@ func (c *ColumnCoder) Release() {
 }
 
 // FinishTraining is Finish for a coder without a dictionary. An encoder and the decoder of its output return
-// the same model, so that output is the wire form of the dictionary. The decoder's dictionary is only fit for decoding.
+// the same model, so that output is the wire form of the dictionary.
 func (c *ColumnCoder) FinishTraining() (*Dictionary, []byte, error) {
 	data, err := c.FinishFrame()
 	for index := range c.columnCount {
 		l := &c.columns[index]
 		l.inherited, l.added, l.literals = l.added, textList{}, nil
+		for textIndex := 0; c.IsDecoding() && textIndex < l.countTexts(); textIndex++ {
+			c.indexText(l, l.getText(textIndex), textIndex)
+		}
 	}
 	return &Dictionary{c.model}, data, err
 }

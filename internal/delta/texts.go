@@ -79,6 +79,11 @@ func (c *ColumnCoder) getTextIndexes(l *column, text []byte) *[2]uint16 {
 	return &c.textIndexes[(uint32(xxhash.Sum64(text))^l.hash)%uint32(len(c.textIndexes))]
 }
 
+func (c *ColumnCoder) indexText(l *column, text []byte, index int) {
+	indexes := c.getTextIndexes(l, text)
+	*indexes = [2]uint16{uint16(index), indexes[0]}
+}
+
 // reserveKnownText reports whether the model has room for text.
 func (c *ColumnCoder) reserveKnownText(text []byte) bool {
 	c.knownBytes = min(c.knownBytes+len(text)+knownTextOverheadBytes, maxKnownBytes)
@@ -92,8 +97,7 @@ func (c *ColumnCoder) addText(l *column, text []byte) int {
 		return -1
 	}
 	if !c.IsDecoding() {
-		indexes := c.getTextIndexes(l, text)
-		*indexes = [2]uint16{uint16(index), indexes[0]}
+		c.indexText(l, text, index)
 	}
 	l.added.data = append(l.added.data, text...)
 	l.added.ends = append(l.added.ends, uint32(len(l.added.data)))

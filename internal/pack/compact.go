@@ -131,7 +131,7 @@ func encodePayloads(dictionary *Dictionary, packs []*Edited) (payloads [][]byte)
 	return payloads
 }
 
-// segmentDecoder decodes the payloads of a stream. An independent one is a segment of one pack.
+// segmentDecoder decodes the payloads of a stream. An independent one is a segment of one pack, which is certain if it has a dictionary.
 type segmentDecoder struct {
 	coder     packCoder
 	nextIndex int
@@ -152,7 +152,10 @@ func (d *segmentDecoder) decodePayload(dictionary *Dictionary, index int, payloa
 	e := new(Edited)
 	d.coder.codePack(e)
 	_, err := d.coder.FinishFrame()
-	d.nextIndex = index + 1
+	if d.nextIndex = index + 1; dictionary != nil {
+		d.coder.Release()
+		*d = segmentDecoder{}
+	}
 	return e, err
 }
 

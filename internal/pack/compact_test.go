@@ -170,6 +170,35 @@ func TestCompactPacksRestoreTheStoredForm(t *testing.T) {
 	}
 }
 
+func TestUploadUsesOnlyAnAcceptedDictionary(t *testing.T) {
+	packs := generateEditedPacks(t, 400, 50, 100)
+	var trained []*pack.Dictionary
+	for _, p := range packs[:3] {
+		trained = append(trained, pack.TrainDictionary([]*pack.Edited{p.edited}))
+	}
+	download := &pack.StreamDecoder{Bases: baseMap{}}
+	_, err := sendCompact(new(pack.StreamEncoder), download, packs[0], trained[1], false)
+	requireNoError(t, err)
+	if size, expected := len(packs[0].edited.Encode(download.GetDictionary()).Payload), len(packs[0].edited.Encode(trained[1]).Payload); size > expected*101/100 {
+		t.Errorf("a pack takes %d bytes with the received dictionary, expected about %d", size, expected)
+	}
+	for name, test := range map[string]struct {
+		dictionary         *pack.Dictionary
+		isHeld, isAccepted bool
+	}{
+		"last": {trained[2], true, true}, "received": {download.GetDictionary(), true, true},
+		"displaced": {trained[0], true, false}, "sent": {trained[0], false, false}, "none": {nil, false, false},
+	} {
+		upload := &pack.StreamDecoder{Bases: baseMap{}, IsUpload: true}
+		for _, index := range []int{0, 1, 2, 2} {
+			upload.AcceptDictionary(trained[index])
+		}
+		if _, err := sendCompact(new(pack.StreamEncoder), upload, packs[0], test.dictionary, test.isHeld); (err == nil) != test.isAccepted {
+			t.Errorf("%s: error %v, expected acceptance: %t", name, err, test.isAccepted)
+		}
+	}
+}
+
 func TestOfferedDictionarySurvivesItsDisplacementByOtherStreams(t *testing.T) {
 	packs := generateEditedPacks(t, 400, 50, 100)
 	var dictionaries pack.DictionarySet

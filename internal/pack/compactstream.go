@@ -34,6 +34,21 @@ func (d *StreamDecoder) OfferDictionaries() (ids []block.ID) {
 	return ids
 }
 
+// AcceptDictionary lets the peer name a dictionary that the opposite stream is about to use, or the one before. It may run during Parse.
+func (d *StreamDecoder) AcceptDictionary(dictionary *Dictionary) {
+	held := []*Dictionary{dictionary}
+	if offered := d.offered.Load(); offered != nil && len(offered.held) > 0 {
+		if offered.held[0].ID == dictionary.ID {
+			return
+		}
+		held = append(held, offered.held[0])
+	}
+	d.offered.Store(&DictionarySet{held: held})
+}
+
+// GetDictionary returns the last dictionary of the stream, or nil. It may run during Parse.
+func (d *StreamDecoder) GetDictionary() *Dictionary { return d.trained.Load() }
+
 // use returns the dictionary with id, which is received unless that is nil.
 func (s *DictionarySet) use(id block.ID, received *Dictionary) *Dictionary {
 	s.mutex.Lock()
@@ -74,7 +89,7 @@ func (d *StreamDecoder) readTrainedDictionary(header *codec.Reader) (err error) 
 	var id block.ID
 	var received *Dictionary
 	header.Fill(id[:])
-	if encoded := header.Bytes(); len(encoded) > 0 {
+	if encoded := header.Bytes(); len(encoded) > 0 && !d.IsUpload {
 		if received, err = decodeDictionary(id, encoded); err != nil {
 			return err
 		}
@@ -83,14 +98,14 @@ func (d *StreamDecoder) readTrainedDictionary(header *codec.Reader) (err error) 
 			received = offered.held[index]
 		}
 	}
-	d.trained = cmp.Or(d.Dictionaries, new(DictionarySet)).use(id, received)
+	d.trained.Store(cmp.Or(d.Dictionaries, new(DictionarySet)).use(id, received))
 	return header.Err()
 }
 
 // parseCompact decodes payload, and the links of p.
 func (d *StreamDecoder) parseCompact(header *codec.Reader, mode int, p *Pack, payload []byte) (*Edited, error) {
-	if d.Bases == nil {
-		return nil, fmt.Errorf("%w: this stream accepts no compact pack", codec.ErrMalformed)
+	if d.Bases == nil || d.IsUpload && mode == modeCompact {
+		return nil, fmt.Errorf("%w: this stream accepts no compact pack of mode %d", codec.ErrMalformed, mode)
 	}
 	var dictionary *Dictionary
 	if mode == modeNewTrained {
@@ -99,7 +114,7 @@ func (d *StreamDecoder) parseCompact(header *codec.Reader, mode int, p *Pack, pa
 		}
 	}
 	if mode != modeCompact {
-		if dictionary = d.trained; dictionary == nil {
+		if dictionary = d.trained.Load(); dictionary == nil {
 			return nil, fmt.Errorf("%w: a pack needs a dictionary that this node does not hold", codec.ErrMalformed)
 		}
 	}

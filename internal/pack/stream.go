@@ -115,11 +115,13 @@ type StreamDecoder struct {
 	// Bases must be set before the first compact pack. Dictionaries is optional.
 	Bases        BaseSource
 	Dictionaries *DictionarySet
+	// IsUpload refuses a compact pack without a dictionary from AcceptDictionary, so that the peer cannot make this node hold a model.
+	IsUpload bool
 
 	dictionary *zstd.Decoder
-	trained    *Dictionary
+	trained    atomic.Pointer[Dictionary]
 	segment    segmentDecoder
-	// offered is the result of OfferDictionaries, and never changes.
+	// offered has the dictionaries that the peer may name without sending them. The set itself never changes.
 	offered atomic.Pointer[DictionarySet]
 	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window, dots and run.
 	resolveLast func() error

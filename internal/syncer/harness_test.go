@@ -61,6 +61,8 @@ type testNode struct {
 	isSyncStalled bool
 	// valueRunBytes is store.Options.ValueRunBytes.
 	valueRunBytes int
+	// dictionaryEditBytes is Config.DictionaryEditBytes.
+	dictionaryEditBytes int
 	// disablesSnapshots makes open set Config.SnapshotMinBytes to 0.
 	disablesSnapshots bool
 }
@@ -145,7 +147,7 @@ func (n *testNode) open(settings ...store.Setting) {
 	}
 	n.Replica, err = New(n.network.now, Config{
 		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers", SegmentDirectory: segmentDirectory,
-		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: snapshotMinBytes,
+		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: snapshotMinBytes, DictionaryEditBytes: n.dictionaryEditBytes,
 		Signer:    purgeprooftest.Signer{IsRelay: n.isRelay},
 		IsRevoked: func(name string) bool { return slices.Contains(n.network.revoked, name) },
 	})

@@ -124,7 +124,8 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 		driver.Link = FrameLink{}
 	}
 	s := &Session{replica: r, peer: peer, driver: driver, capabilities: r.config.listCapabilities()}
-	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), r.server.NewReceiver(r.partials, &r.dictionaries, peer.Name, peer.IsRelay)
+	s.sender = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay)
+	s.receiver = s.sender.NewReceiver(r.partials, &r.dictionaries, peer.Name)
 	s.sender.SetHandshakeRoundTrip(driver.Link.GetHandshakeRoundTrip())
 	s.files = r.files.AddPeer(now, files.PeerConfig{
 		Name: peer.Name, IsRelay: peer.IsRelay, LinkName: s.getLinkName(), RoundTrip: driver.Link.GetHandshakeRoundTrip(), Wake: driver.Wake,

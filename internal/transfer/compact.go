@@ -50,7 +50,13 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	f, set := &d.fetch, d.server.segments
 	pending, end := slices.Clone(f.packer.pending), uint64(math.MaxUint64)
 	// The bases of edits are found by log position, which a filled block lacks.
-	if first := pending[0].First; deltas != nil && d.server.config.IsRelay && !store.IsFilledPosition(first) && !now.Before(d.compact.plainUntil) {
+	switch first := pending[0].First; {
+	case store.IsFilledPosition(first) || now.Before(d.compact.plainUntil):
+	case !d.server.config.IsRelay:
+		if d.startEditedUpload(pending[0]) {
+			return nil
+		}
+	case deltas != nil:
 		// Pushes are shared as a whole, and backlogs between fixed positions.
 		compactEnd := set.getSegmentEnd(first)
 		if pending[len(pending)-1].End-first > set.getPackBlocks() {
@@ -203,7 +209,9 @@ func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []bl
 	if stream.untrainedBytes += len(p.Payload); dictionary != nil {
 		stream.untrainedBytes = 0
 	}
-	d.fetch.segment = nil
+	if d.fetch.segment = nil; dictionary != nil {
+		d.decoder.AcceptDictionary(dictionary)
+	}
 	d.sendCompactPack(p, takePositions(positions, uint64(p.table.Len())), isHeld)
 	return true
 }
@@ -249,8 +257,9 @@ func (s *Server) buildCompactPack(g *segment, positions []store.Range, dictionar
 	if edited == nil {
 		return compactPack{}
 	}
-	positions = takePositions(positions, uint64(built.Len()))
-	s.trainer.addSample(&s.config, edited, store.Range{First: positions[0].First, End: positions[len(positions)-1].End})
+	if positions = takePositions(positions, uint64(built.Len())); s.config.IsRelay {
+		s.trainer.addSample(&s.config, edited, store.Range{First: positions[0].First, End: positions[len(positions)-1].End})
+	}
 	s.compactCount.Add(1)
 	if compact := edited.Encode(dictionary); compact != nil && len(compact.Payload) < len(built.Payload)+len(built.Links) {
 		return compactPack{table: copyTable(built), Compact: compact, rawSize: built.RawSize()}

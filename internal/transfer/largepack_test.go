@@ -78,7 +78,8 @@ func TestLargeBlocksOfAllConnectionsShareOneBudget(t *testing.T) {
 	transfers := make([]*testTransfer, connectionCount)
 	for index := range transfers {
 		name, position := fmt.Sprint("tablet-", index), uint64(index+1)
-		x := &testTransfer{sender: tablet.NewSender(nil, name, false), receiver: tablet.NewReceiver(partials, new(pack.DictionarySet), name, false)}
+		x := &testTransfer{sender: tablet.NewSender(nil, name, false)}
+		x.receiver = x.sender.NewReceiver(partials, new(pack.DictionarySet), name)
 		x.sender.fetch = servedFetch{request: &wire.Fetch{}, packer: packer{server: tablet, pending: []store.Range{{First: position, End: position + 1}}}}
 		requireNoError(t, x.sender.startPack(time.Time{}, nil))
 		x.sendUntil(t, 3_500_000)

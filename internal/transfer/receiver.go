@@ -74,7 +74,7 @@ type Receiver struct {
 
 	// Decode owns assembly, which is nil between packs, and decoder. Consume owns consumedBytes.
 	assembly      *assembly
-	decoder       pack.StreamDecoder
+	decoder       *pack.StreamDecoder
 	consumedBytes uint64
 	bases         baseReader
 }
@@ -96,12 +96,15 @@ type assembly struct {
 
 func (a *assembly) countPayloadBytes() int { return a.spooledSize + len(a.payload) }
 
-// NewReceiver returns the receiver of a new connection. All receivers of a node share partials and dictionaries.
-func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string, isPeerRelay bool) *Receiver {
-	r := &Receiver{WaitCount: new(atomic.Int32), budgets: &s.budgets, partials: partials, peerName: peerName, logger: s.config.Logger, bases: baseReader{store: s.config.Store}}
-	if !s.config.IsRelay { // A relay never asks for compact packs, and so refuses them.
-		r.decoder.Bases, r.decoder.Dictionaries = &r.bases, dictionaries
-		if isPeerRelay {
+// NewReceiver returns the receiver of the same connection. All receivers of a node share partials and dictionaries.
+func (d *Sender) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string) *Receiver {
+	s := d.server
+	r := &Receiver{
+		WaitCount: new(atomic.Int32), budgets: &s.budgets, partials: partials, peerName: peerName, logger: s.config.Logger,
+		decoder: d.decoder, bases: baseReader{store: s.config.Store},
+	}
+	if r.decoder.Bases, r.decoder.IsUpload = &r.bases, s.config.IsRelay; !s.config.IsRelay {
+		if r.decoder.Dictionaries = dictionaries; d.isPeerRelay {
 			r.decoder.UseLongWindow()
 		}
 	}

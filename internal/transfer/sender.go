@@ -75,7 +75,9 @@ type Sender struct {
 	logger      *slog.Logger
 	isPeerRelay bool
 
-	encoder     pack.StreamEncoder
+	encoder pack.StreamEncoder
+	// decoder is that of the opposite direction, which shares its dictionary with this one.
+	decoder     *pack.StreamDecoder
 	compact     compactStream
 	sentCompact sentCompactPacks
 	// current is the pack whose fragments are being sent, or nil.
@@ -115,7 +117,7 @@ type servedFetch struct {
 
 // NewSender returns the sender of a new connection to the named relay or tablet.
 func (s *Server) NewSender(host Host, peerName string, isPeerRelay bool) *Sender {
-	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isPeerRelay: isPeerRelay}
+	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isPeerRelay: isPeerRelay, decoder: new(pack.StreamDecoder)}
 	if d.flow.window = InitialWindowBytes; s.config.IsRelay && !isPeerRelay {
 		d.encoder.UseLongWindow()
 	}
