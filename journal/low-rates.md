@@ -39,7 +39,7 @@ Until the relay has a model of live packs, which takes about half an hour at thi
 | No standby in `full` | It costs about 10 B per write now, and makes the failover a second instead of a dial. |
 | A keepalive from the tablet every 10 s instead of its count every 2 s | It would save about 10 B. But the count is the mark that detects a restored disk image, so that window would grow. It has grown from 1 s to 2 s, which is the watermark's. |
 | A pack digest of 8 B | It would save 5 B. A writer that chose two bases could then find a collision. |
-| Edits in uploads | Not built. A relay would need the tablet's decoder, with its requests for missing bases. |
+| Edits in uploads | [Built later](live-path.md#edits-in-uploads). A relay needs the tablet's decoder, with its requests for missing bases. |
 
 A tablet leaves a silent relay after 4.0 s with and without the rare announcements, and one with a stalled disk after 6.5 s instead of 6.25 s, in a scripted test.
 A relay sends its dictionary only on a connection that has carried as many bytes, so a tablet that reconnects every few minutes may never get it.
