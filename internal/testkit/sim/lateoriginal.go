@@ -11,6 +11,8 @@ import (
 // The next billion seeds from firstLateOriginalSeed run mergeLateOriginal. The random seeds do not reach its order of events.
 const firstLateOriginalSeed = 3_000_000_000
 
+const lateKey = "late"
+
 func (s *scenario) configureLateOriginal(uint64) (description string) {
 	s.keyCount = 3
 	s.addRandomLink(s.addRandomNode(true), s.addRandomNode(false))
@@ -18,7 +20,7 @@ func (s *scenario) configureLateOriginal(uint64) (description string) {
 }
 
 // mergeLateOriginal gives the relay the carrier of a write, and then the block whose version that write has superseded.
-// A checkpoint between them makes that version live again, and only the relay's scan for named versions removes it.
+// A checkpoint between them makes that version live again, and the relay's scan for named versions must remove it.
 func (s *scenario) mergeLateOriginal() {
 	relay, tablet := s.nodes[0], s.nodes[1]
 	relay.observed.isCatchingUp = false
@@ -29,10 +31,17 @@ func (s *scenario) mergeLateOriginal() {
 	relay.start()
 	tablet.start()
 	s.waitUntil("the tablet is ready", func() bool { return tablet.observed.wasReady })
+	s.waitUntil("the relay has removed the revived version", func() bool {
+		live, err := relay.process.store.FindVersions([]byte(lateKey))
+		return err == nil && len(live) == 1
+	})
+	if !relay.process.replica.GetVerification(tablet.name).Time.IsZero() {
+		s.failf("revived version: the relay's scan has left it to a verification")
+	}
 }
 
 func (s *scenario) ingestLateOriginal(target *store.Store) (err error) {
-	const key, originalWriter, carriedWriter, carrierWriter = "late", 1, 2, 3
+	const key, originalWriter, carriedWriter, carrierWriter = lateKey, 1, 2, 3
 	genesis := target.View().Heads[0].Link
 	hashBlock := func(content *block.Block, parent block.Link) block.Link {
 		hash, hashError := new(block.Encoder).HashWithParents(content, []block.Link{parent})
