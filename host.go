@@ -204,6 +204,9 @@ func (h *host) close() (err error) {
 	for _, n := range h.listRunning() {
 		fileutil.SetSyncStalled(n.options.DataDirectory, false)
 	}
+	if h.overlay != nil {
+		h.overlay.StartClose()
+	}
 	if h.datasets != nil {
 		h.datasets.Close()
 	}

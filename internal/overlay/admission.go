@@ -105,6 +105,8 @@ func (o *Overlay) serveInbound(conn *transport.Conn, dataset string, hello []byt
 	var link *Link
 	var err error
 	switch {
+	case o.ctx.Err() != nil:
+		err = o.ctx.Err() // The meshes are closing, and a refusal would tell the peer that this device has left the dataset.
 	case dataset != fleetDataset && !o.config.Statements.Set.GetRights(describeDevice(conn.Peer.Name, conn.Peer.Role), dataset).MayConnect():
 		reason = describeMissingGrant(conn.Peer.Name, dataset[:min(len(dataset), identity.MaxNameBytes)])
 	case m == nil:

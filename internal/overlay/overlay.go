@@ -228,6 +228,9 @@ func (o *Overlay) WebSocketAddress() string { return o.webSocketAddress }
 // ByteCounts returns the peer traffic since Open, TLS overhead included: that of the default dataset, and the handshakes of all.
 func (o *Overlay) ByteCounts() (received, sent uint64) { return o.endpoint.ByteCounts() }
 
+// StartClose ends all connections and accepts no more. It precedes the Close of the meshes of a device that stops.
+func (o *Overlay) StartClose() { o.cancel() }
+
 // Close closes all connections and waits for every Serve call to return.
 func (o *Overlay) Close() error {
 	o.cancel()
