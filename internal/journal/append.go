@@ -179,24 +179,29 @@ func (j *Journal) writePending() error {
 
 // writeFrames durably appends the first count of packs, which are all that fit.
 func (w *segmentWriter) writeFrames(packs []*pack.Pack) (count int, err error) {
+	var halves [2][]byte
 	for _, p := range packs {
 		frame, digest := encodeFrame(p)
-		if w.offset+len(frame) > w.halfBytes {
+		start := len(halves[0])
+		if w.offset+start+len(frame) > w.halfBytes {
 			break
 		}
-		w.allocatedBytes = max(w.allocatedBytes, w.offset+len(frame))
-		// A vfs.File may modify the slice that it is given.
-		for half, instance := range [][]byte{slices.Clone(frame), frame} {
-			placeFrame(instance, digest, w.id, half*w.halfBytes, w.offset)
-			if _, err := w.file.WriteAt(instance, int64(half*w.halfBytes+w.offset)); err != nil {
-				return 0, err
-			}
+		for half := range halves {
+			halves[half] = append(halves[half], frame...)
+			placeFrame(halves[half][start:], digest, w.id, half*w.halfBytes, w.offset+start)
 		}
-		w.offset, count = w.offset+len(frame), count+1
+		count++
 	}
 	if count == 0 {
 		return 0, nil
 	}
+	w.allocatedBytes = max(w.allocatedBytes, w.offset+len(halves[0]))
+	for half, frames := range halves {
+		if _, err := w.file.WriteAt(frames, int64(half*w.halfBytes+w.offset)); err != nil {
+			return 0, err
+		}
+	}
+	w.offset += len(halves[0])
 	if err = w.file.SyncData(); err == nil && fileutil.IsDeleted(w.file) {
 		err = errors.New("its file has been deleted")
 	}
