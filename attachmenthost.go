@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -18,62 +20,50 @@ const attachmentCacheBytes = 512 << 20
 // attachmentHost is the attachment.Host of one run. The service ends before the run's store closes.
 type attachmentHost struct {
 	node *Node
-	*replicaRun
+	*instance.Run
 }
 
 // openAttachments precedes the sessions of run.
-func (n *Node) openAttachments(run *replicaRun) (err error) {
-	run.attachments, err = attachment.Open(run.running, attachment.Config{
-		Host: attachmentHost{n, run}, Exchange: run.replica.GetFiles(), Directory: layout.Directory{FS: fileutil.Disk, Path: n.options.DataDirectory},
+func (n *Node) openAttachments(run *instance.Run) (err error) {
+	run.Attachments, err = attachment.Open(run.Running, attachment.Config{
+		Host: attachmentHost{n, run}, Exchange: run.Replica.GetFiles(), Directory: layout.Directory{FS: fileutil.Disk, Path: n.options.DataDirectory},
 		IsRelay: n.isRelay(), CacheBytes: attachmentCacheBytes, RetentionAge: max(0, n.options.RetentionAge), Logger: n.logger,
 	})
-	run.replica.SetAttachments(run.attachments)
+	run.Replica.SetAttachments(run.Attachments)
 	return err
 }
 
 // AdmitBytes leaves room for blocks. A local attachment may use a part of the reserve that a fetched one may not.
 func (h attachmentHost) AdmitBytes(byteCount int64, isLocal bool) error {
 	if isLocal {
-		return h.store.AdmitFileBytes(byteCount, store.SpaceFull)
+		return h.Store.AdmitFileBytes(byteCount, store.SpaceFull)
 	}
-	return h.store.AdmitFileBytes(byteCount, store.SpaceLow)
+	return h.Store.AdmitFileBytes(byteCount, store.SpaceLow)
 }
 
-func (h attachmentHost) ListRelays() (names []string) {
-	n := h.node
-	descriptor := n.statements.Set.GetDescriptor(n.name)
-	if descriptor == nil {
-		return h.replica.ListRelays()
-	}
-	for _, relay := range descriptor.Relays {
-		if relay.Name != n.credentials.Name && !n.isRevoked(relay.Name) {
-			names = append(names, relay.Name)
-		}
-	}
-	return names
-}
+func (h attachmentHost) ListRelays() []string { return h.node.listOtherRelays(h.Replica) }
 
-func (h attachmentHost) IsStayingRelay(name string) bool {
-	return !h.node.isRevoked(name) && h.node.isStayingRelay(syncer.Peer{Name: name, IsRelay: true})
-}
+func (h attachmentHost) IsStayingRelay(name string) bool { return h.node.isStayingRelay(name) }
 
-func (h attachmentHost) IsReady() bool { return h.replica.State() == syncer.StateReady }
+func (h attachmentHost) AnnounceStatus() { h.Replica.AnnounceAttachments(time.Now()) }
+
+func (h attachmentHost) IsReady() bool { return h.Replica.State() == syncer.StateReady }
 
 func (h attachmentHost) IsCurrent() bool {
-	return h.node.hasStatus.Load() && h.node.getRun() == h.replicaRun && h.node.Status().IsInSyncWithPeers()
+	return h.node.hasStatus.Load() && h.node.gate.GetRun() == h.Run && h.node.Status().IsInSyncWithPeers()
 }
 
 func (h attachmentHost) MayDownload() bool { return h.node.getDatasetSyncMode() != SyncUploadOnly }
 
 func (h attachmentHost) CountOwnBlocks() (writtenCount, confirmedCount uint64) {
-	replication := &h.store.View().Replication
-	return replication.LastNumber, replication.LastNumber - min(replication.LastNumber, h.countUnconfirmedBlocks(replication))
+	replication := &h.Store.View().Replication
+	return replication.LastNumber, replication.LastNumber - min(replication.LastNumber, countUnconfirmedBlocks(h.Run, replication))
 }
 
 func (h attachmentHost) WaitForConfirmation(ctx context.Context, blockCount uint64) {
 	for {
-		view := h.store.View()
-		if _, confirmedCount := h.CountOwnBlocks(); confirmedCount >= blockCount || h.waitFor(ctx, view.Superseded()) != nil {
+		view := h.Store.View()
+		if _, confirmedCount := h.CountOwnBlocks(); confirmedCount >= blockCount || h.WaitFor(ctx, view.Superseded()) != nil {
 			return
 		}
 	}
@@ -83,11 +73,11 @@ func (h attachmentHost) WaitForConfirmation(ctx context.Context, blockCount uint
 func (h attachmentHost) ScanValues(ctx context.Context, visit func(value []byte)) (end uint64, err error) {
 	// Each page has a view of its own, so that the scan keeps no memtable and no log file for long.
 	const pageKeyCount = 16 << 10
-	end = h.store.View().End
+	end = h.Store.View().End
 	var readError error
 	for startAfter := []byte{}; startAfter != nil && err == nil; {
 		var scanner *store.Scanner
-		if scanner, err = h.store.NewScanner(nil, startAfter); err != nil {
+		if scanner, err = h.Store.NewScanner(nil, startAfter); err != nil {
 			break
 		}
 		for count := 0; count < pageKeyCount && err == nil; count++ {
@@ -115,11 +105,11 @@ func (h attachmentHost) ScanValues(ctx context.Context, visit func(value []byte)
 }
 
 func (h attachmentHost) ReadNewValues(ctx context.Context, position uint64, visit func(value []byte)) (end uint64, err error) {
-	for view := h.store.View(); position < view.End && ctx.Err() == nil; {
+	for view := h.Store.View(); position < view.End && ctx.Err() == nil; {
 		if view.IsInHole(position) {
 			return position, attachment.ErrLogGap
 		}
-		source, err := h.store.ReadPack(position, store.DecodeSharedIfLarge)
+		source, err := h.Store.ReadPack(position, store.DecodeSharedIfLarge)
 		if err != nil {
 			return position, err
 		}
@@ -132,14 +122,18 @@ func (h attachmentHost) ReadNewValues(ctx context.Context, position uint64, visi
 	return position, ctx.Err()
 }
 
-// waitForAttachments returns once the relays have each attachment of this node. With includesDownloads, a relay also has theirs.
-func (run *replicaRun) waitForAttachments(ctx context.Context, includesDownloads bool) error {
-	ctx, cancel := run.deriveContext(ctx)
+// waitForAttachments returns once the relays have each attachment of this node, and a relay has theirs.
+func waitForAttachments(ctx context.Context, run *instance.Run) error {
+	ctx, cancel := run.DeriveContext(ctx)
 	defer cancel()
-	if includesDownloads {
-		if err := run.attachments.WaitUntilCopied(ctx); err != nil {
-			return err
-		}
+	if err := run.Attachments.WaitUntilCopied(ctx); err != nil {
+		return err
 	}
-	return run.attachments.WaitUntilReplicated(ctx)
+	return run.Attachments.WaitUntilReplicated(ctx)
+}
+
+func handOverAttachments(ctx context.Context, run *instance.Run, countCopies func() int) error {
+	ctx, cancel := run.DeriveContext(ctx)
+	defer cancel()
+	return run.Attachments.HandOver(ctx, countCopies)
 }

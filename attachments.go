@@ -9,9 +9,11 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/instance"
 )
 
 // MaxAttachmentBytes limits the content of an attachment.
@@ -20,7 +22,7 @@ const MaxAttachmentBytes = attachment.MaxBytes
 // PutAttachment stores content outside the DAG, and sets key to a short reference to it. Both are on stable storage when it returns.
 // The content then uploads behind the other writes, goes to every relay of the dataset, and reaches other devices when they read it.
 func (n *Node) PutAttachment(ctx context.Context, key string, content io.Reader) (result WriteResult, err error) {
-	if err := validateKey(key); err != nil {
+	if err := api.ValidateKey(key); err != nil {
 		return result, err
 	}
 	err = n.WriteAttachment(ctx, content, func(reference []byte) (err error) {
@@ -38,7 +40,7 @@ func (n *Node) WriteAttachment(ctx context.Context, content io.Reader, write fun
 		return err
 	}
 	mayBeSaved := true
-	defer func() { run.attachments.EndWrite(ref, mayBeSaved) }()
+	defer func() { run.Attachments.EndWrite(ref, mayBeSaved) }()
 	err = write(attachment.FormatReference(ref))
 	refusals := []error{ErrConditionFailed, ErrInvalid, ErrTooLarge, ErrForbidden, ErrBusy, ErrDiskFull}
 	mayBeSaved = !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
@@ -46,12 +48,12 @@ func (n *Node) WriteAttachment(ctx context.Context, content io.Reader, write fun
 }
 
 // pinContent does not use the store while it reads content, which may take any time. The caller ends the write of its result.
-func (n *Node) pinContent(ctx context.Context, content io.Reader) (ref files.Ref, run *replicaRun, err error) {
+func (n *Node) pinContent(ctx context.Context, content io.Reader) (ref files.Ref, run *instance.Run, err error) {
 	var writer *files.Writer
-	if err := n.useData(ctx, func() error {
-		return n.useWriteAccess(func() (err error) {
-			run = n.replicaRun
-			writer, err = run.attachments.Create()
+	if err := n.gate.UseData(ctx, func() error {
+		return n.gate.UseWriteAccess(func() (err error) {
+			run = n.gate.Run
+			writer, err = run.Attachments.Create()
 			return classifyDiskError(err)
 		})
 	}); err != nil {
@@ -70,15 +72,15 @@ func (n *Node) pinContent(ctx context.Context, content io.Reader) (ref files.Ref
 		if err := ctx.Err(); err != nil {
 			return ref, nil, err
 		}
-		if err := n.useRun(run, func() error {
+		if err := n.gate.UseRun(run, func() error {
 			_, err := writer.Write(buffer[:count])
 			return classifyDiskError(err)
 		}); err != nil {
 			return ref, nil, err
 		}
 	}
-	err = n.useRun(run, func() (err error) {
-		ref, err = run.attachments.Pin(writer)
+	err = n.gate.UseRun(run, func() (err error) {
+		ref, err = run.Attachments.Pin(writer)
 		return classifyDiskError(err)
 	})
 	return ref, run, err
@@ -127,10 +129,10 @@ func (n *Node) OpenContent(ctx context.Context, reference []byte) (io.ReadSeekCl
 		return nil, err
 	}
 	var reader *attachmentReader
-	if err := n.useData(ctx, func() (err error) {
-		reader = &attachmentReader{node: n, run: n.replicaRun}
-		reader.ctx, reader.cancel = n.deriveContext(ctx)
-		if reader.content, err = n.attachments.OpenReader(reader.ctx, ref); err != nil {
+	if err := n.gate.UseData(ctx, func() (err error) {
+		reader = &attachmentReader{node: n, run: n.gate.Run}
+		reader.ctx, reader.cancel = n.gate.DeriveContext(ctx)
+		if reader.content, err = n.gate.Attachments.OpenReader(reader.ctx, ref); err != nil {
 			defer reader.cancel()
 		}
 		return reader.classifyError(err)
@@ -146,14 +148,14 @@ func (n *Node) OpenContent(ctx context.Context, reference []byte) (io.ReadSeekCl
 // attachmentReader gives the errors of content this package's classes.
 type attachmentReader struct {
 	node    *Node
-	run     *replicaRun
+	run     *instance.Run
 	content *attachment.Reader
 	ctx     context.Context
 	cancel  context.CancelFunc
 }
 
 func (r *attachmentReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	err = r.node.useRun(r.run, func() (err error) {
+	err = r.node.gate.UseRun(r.run, func() (err error) {
 		count, err = r.content.ReadAt(buffer, offset)
 		return r.classifyError(err)
 	})
@@ -195,9 +197,9 @@ func (n *Node) WaitForContent(ctx context.Context, reference []byte) error {
 	if err != nil {
 		return err
 	}
-	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
-		ctx, cancel := run.deriveContext(ctx)
+	return n.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
+		ctx, cancel := run.DeriveContext(ctx)
 		defer cancel()
-		return run.attachments.WaitForRelay(ctx, ref)
+		return run.Attachments.WaitForRelay(ctx, ref)
 	})
 }

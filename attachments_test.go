@@ -352,3 +352,24 @@ func TestPinnedAttachmentSurvivesARetiredStore(t *testing.T) {
 	}
 	expectPhoto(t, relay, "photo", photo)
 }
+
+func TestFleetViewCountsUnreplicatedAttachments(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet, photo := fleet.openReady("tablet", identity.RoleTablet, relay), makePhoto(1, 300_000)
+	// The relay cannot store the content while a directory has the name of its partial file.
+	obstacle := filepath.Join(fleet.options["relay"].DataDirectory, "pinned", files.ComputeRef(photo).String()+".part")
+	requireNoError(t, os.MkdirAll(obstacle, 0o700))
+	putPhoto(t, tablet, "photo", photo)
+	waitForKey(t, relay, "photo")
+	waitForDevice(t, relay, "tablet", "has the attachment", func(device dagkv.FleetDevice) bool { return device.UnreplicatedAttachmentBytes == 300_000 })
+	requireNoError(t, errors.Join(tablet.Close(), relay.Close(), os.Remove(obstacle)))
+
+	relay = fleet.open("relay", identity.RoleRelay)
+	waitForDevice(t, relay, "tablet", "has the only copy", func(device dagkv.FleetDevice) bool {
+		return device.UnreplicatedBlocks == 0 && dagkv.DeriveCondition(device, time.Now().Add(time.Hour)) == dagkv.ConditionOnlyCopy
+	})
+	fleet.open("tablet", identity.RoleTablet, relay)
+	waitForDevice(t, relay, "tablet", "has uploaded it", func(device dagkv.FleetDevice) bool { return device.UnreplicatedAttachmentBytes == 0 })
+	expectPhoto(t, relay, "photo", photo)
+}

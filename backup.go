@@ -37,7 +37,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	if len(nodes) > 1 {
-		nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.getRun().replica.State() == syncer.StateJoining })
+		nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.gate.GetRun().Replica.State() == syncer.StateJoining })
 	}
 	if len(nodes) == 0 {
 		return fmt.Errorf("%w: no dataset has caught up with its peers", ErrNotReady)
@@ -74,23 +74,23 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return first.WriteArchive(cancellableWriter{ctx, n.closing, output}, others...)
+	return first.WriteArchive(cancellableWriter{ctx, n.gate.Closing, output}, others...)
 }
 
 func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error) {
-	err = n.useData(ctx, func() (err error) {
-		ctx, cancel := n.deriveContext(ctx)
+	err = n.gate.UseData(ctx, func() (err error) {
+		ctx, cancel := n.gate.DeriveContext(ctx)
 		defer cancel()
 		// The backup omits the retired stores.
-		if err := n.store.CarryRetired(ctx, time.Now()); err != nil {
+		if err := n.gate.Store.CarryRetired(ctx, time.Now()); err != nil {
 			return err
 		}
-		_ = n.replica.SaveDevices() // A disk that refuses this must still give its backup, with rows that are a few seconds older.
-		if backup, err = n.store.StartCheckedBackup(ctx); err != nil {
+		_ = n.gate.Replica.SaveDevices() // A disk that refuses this must still give its backup, with rows that are a few seconds older.
+		if backup, err = n.gate.Store.StartCheckedBackup(ctx); err != nil {
 			return err
 		}
 		// The content of each reference in the backup was stored before it.
-		if err = n.attachments.LinkFiles(layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err != nil {
+		if err = n.gate.Attachments.LinkFiles(layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err != nil {
 			return errors.Join(err, backup.Close())
 		}
 		return nil

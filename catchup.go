@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/progress"
 )
 
@@ -17,19 +18,19 @@ import (
 // Its attachments are then on two relays, or on the only one, and a relay has those of the connected relays.
 // If a relay is connected at any time of the check, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
-	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
+	return n.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
 		var target catchUpTarget
-		check, isStarted := run.replica.NewCopyCheck(), false
+		check, isStarted := run.Replica.NewCopyCheck(), false
 		var unmerged []block.Ref
 		var checkedCount uint64
 		for {
-			tick := run.replica.NextTick()
+			tick := run.Replica.NextTick()
 			check.RecordRelays()
-			if isCarried, status := !run.store.NeedsCarry(), n.Status(); isCarried && target.isReached(status) {
+			if isCarried, status := !run.Store.NeedsCarry(), n.Status(); isCarried && target.isReached(status) {
 				// A drop may have removed blocks of unmerged, which no peer would ever confirm.
 				if count := status.StagedBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
-					if err := n.useStore(func() (err error) {
-						unmerged, err = n.store.ListStagedOwnWrites(ctx)
+					if err := n.gate.UseStore(func() (err error) {
+						unmerged, err = n.gate.Store.ListStagedOwnWrites(ctx)
 						return err
 					}); err != nil {
 						return err
@@ -38,10 +39,10 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 					isStarted, checkedCount = true, count
 				}
 				if check.Poll(time.Now()) {
-					return cmp.Or(run.waitForAttachments(ctx, true), context.Cause(run.running), ctx.Err())
+					return cmp.Or(waitForAttachments(ctx, run), context.Cause(run.Running), ctx.Err())
 				}
 			}
-			if err := run.waitFor(ctx, tick); err != nil {
+			if err := run.WaitFor(ctx, tick); err != nil {
 				return err
 			}
 		}

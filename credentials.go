@@ -34,7 +34,7 @@ func (n *Node) SpreadRevocation(ctx context.Context, data []byte) (isConfirmed b
 }
 
 func (n *Node) saveRevocation(data []byte) error {
-	return n.root.useNode(func() error {
+	return n.root.gate.UseNode(func() error {
 		err := n.overlay.AddRevocation(data)
 		if errors.Is(err, overlay.ErrInvalidRevocation) {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -24,6 +24,10 @@ import (
 	"github.com/norvane/dagkv/internal/dataset"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/keyvalue"
+	"github.com/norvane/dagkv/internal/keywatch"
+	"github.com/norvane/dagkv/internal/nodestatus"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
 	"github.com/norvane/dagkv/internal/query"
@@ -40,15 +44,13 @@ const relayCacheBytes = 32 << 20
 type Node struct {
 	*host
 	// name is that of the dataset.
-	name string
-	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.
-	*replicaRun
-	// runMutex also guards the limits of downloads, which each run inherits.
+	name           string
+	gate           *instance.Gate
+	table          *keyvalue.Table
+	expiredCursors keywatch.ExpiredCursors
+	// runMutex guards the limits of downloads, which each run inherits. The run changes only under it.
 	runMutex                                   sync.Mutex
 	isLeaving, needsDownload, isDownloadPaused bool
-	// writeGate guards isWritable, and is held for reading by each local write.
-	writeGate  sync.RWMutex
-	isWritable bool
 	// watermark belongs to the current run.
 	watermark *watermark.Tracker
 	// endedSessions passes the last status of a session to a rebuild that is waiting for a peer.
@@ -66,19 +68,12 @@ type Node struct {
 	// departedPeers has the status of each peer at the end of its last connection.
 	departedPeers *lru.Cache[string, departedPeer]
 	estimator     progress.Estimator
-	healthTimers  healthTimers
-	patchQueue    patchQueue
-	patchWriters  *patchWriters
+	healthTimers  nodestatus.HealthTimers
 	directories   subdirectories
 
-	// closing is done once Close is called. storeGate is held for reading by
-	// each call into the store, and for writing as a run starts or stops.
-	closing    context.Context
+	// startClose ends gate.closing.
 	startClose context.CancelCauseFunc
-	storeGate  sync.RWMutex
 	tasks      sync.WaitGroup
-	// isStoreClosed is guarded by storeGate.
-	isStoreClosed bool
 }
 
 // Init creates a new dataset in dataDirectory. Run it on the fleet's first node
@@ -155,9 +150,11 @@ func Open(options Options) (*Node, error) {
 
 // newNode returns a node that has no replica yet. It closes when parent ends.
 func (h *host) newNode(parent context.Context, name string, options Options) *Node {
-	n := &Node{host: h, name: name, options: options, logger: options.Logger, endedSessions: make(chan syncer.PeerStatus), patchWriters: newPatchWriters()}
+	n := &Node{host: h, name: name, options: options, logger: options.Logger, endedSessions: make(chan syncer.PeerStatus)}
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
-	n.closing, n.startClose = context.WithCancelCause(parent)
+	n.gate = &instance.Gate{DatasetName: name, Author: h.credentials.Name, DataDirectory: options.DataDirectory, ReadBudget: h.sharedBudget}
+	n.table = keyvalue.NewTable(n.gate, h.scanGroups)
+	n.gate.Closing, n.startClose = context.WithCancelCause(parent)
 	return n
 }
 
@@ -186,7 +183,7 @@ func (n *Node) openReplica() error {
 	n.watermark = watermark.NewTrackerAt(n.directories.watermark, n.credentials.Name)
 	// Rebuild passes the directory's lock on only if it succeeds.
 	if err = n.startFirstRun(replicaStore); err != nil && replicaStore.HasDamagedIndex() {
-		err = replicaStore.Rebuild(n.closing, n.startFirstRun)
+		err = replicaStore.Rebuild(n.gate.Closing, n.startFirstRun)
 	}
 	if err != nil {
 		return errors.Join(err, replicaStore.Close())
@@ -222,8 +219,8 @@ func (n *Node) stopReplica(cause error) {
 	n.disconnect()
 	// A rebuild in progress may start one more run.
 	for isStopped := false; !isStopped; {
-		run := n.getRun()
-		run.cancel(cause)
+		run := n.gate.GetRun()
+		run.Cancel(cause)
 		stopped := make(chan struct{})
 		go func() {
 			n.tasks.Wait()
@@ -232,69 +229,21 @@ func (n *Node) stopReplica(cause error) {
 		select {
 		case <-stopped:
 			isStopped = true
-		case <-run.replaced:
+		case <-run.Replaced:
 		}
 	}
-	n.stopRun(n.getRun(), cause)
-}
-
-// closeStore follows stopReplica. It is idempotent.
-func (n *Node) closeStore() error {
-	n.storeGate.Lock()
-	defer n.storeGate.Unlock()
-	if n.isStoreClosed {
-		return nil
-	}
-	n.isStoreClosed = true
-	return n.store.Close()
+	n.stopRun(n.gate.GetRun(), cause)
 }
 
 // WaitUntilReady returns once the node serves data.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
+	return n.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
 		// A select chooses at random if ctx has ended too.
-		if run.replica.State() != syncer.StateReady {
-			if err := run.waitFor(ctx, run.replica.Ready()); err != nil {
+		if run.Replica.State() != syncer.StateReady {
+			if err := run.WaitFor(ctx, run.Replica.Ready()); err != nil {
 				return err
 			}
 		}
-		return context.Cause(run.running)
-	})
-}
-
-// useNode keeps Close from returning while use runs. use must not call it again.
-func (n *Node) useNode(use func() error) error {
-	n.storeGate.RLock()
-	defer n.storeGate.RUnlock()
-	if n.closing.Err() != nil {
-		return context.Cause(n.closing)
-	}
-	return use()
-}
-
-// useStore is useNode for calls that need the store to be open.
-func (n *Node) useStore(use func() error) error {
-	return n.useNode(func() error {
-		if n.running.Err() != nil {
-			return context.Cause(n.running)
-		}
-		err := use()
-		if fileutil.IsOutOfDescriptors(err) && !errors.Is(err, ErrStorage) {
-			return fmt.Errorf("%w: %w", ErrBusy, store.ErrOutOfDescriptors)
-		}
-		return n.store.ClassifyError(err)
-	})
-}
-
-// useData is useStore for calls that read or write user data.
-func (n *Node) useData(ctx context.Context, use func() error) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return n.useStore(func() error {
-		if state := n.replica.State(); state != syncer.StateReady {
-			return fmt.Errorf("%w: it is %s, and serves data once it has caught up with its peers", ErrNotReady, state)
-		}
-		return use()
+		return context.Cause(run.Running)
 	})
 }

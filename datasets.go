@@ -8,28 +8,12 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/dataset"
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/statement"
 )
 
 // DefaultDataset is the dataset of the Node that Open returns. Every device holds it until it has a descriptor.
 const DefaultDataset = statement.DefaultDataset
-
-// Access is what this device may do with a dataset.
-type Access string
-
-// The kinds of access.
-const (
-	AccessRead  Access = "read"
-	AccessWrite Access = "write"
-	// AccessLeaving refuses writes. Once a relay has the earlier ones, the node erases the dataset, or goes on reading it.
-	AccessLeaving Access = "leaving"
-)
-
-// DatasetAccess names a dataset that the node holds.
-type DatasetAccess struct {
-	Name   string `json:"name"`
-	Access Access `json:"access"`
-}
 
 // DatasetStatus describes a dataset that the node holds.
 type DatasetStatus struct {
@@ -56,7 +40,7 @@ func (n *Node) DatasetName() string { return n.name }
 func (n *Node) Dataset(name string) (*Node, error) {
 	held, isHeld := n.datasets.Get(name)
 	switch {
-	case n.root.closing.Err() != nil:
+	case n.root.gate.Closing.Err() != nil:
 		return nil, ErrClosed
 	case !isHeld:
 		return nil, fmt.Errorf("%w: this node does not hold %.80q", ErrUnknownDataset, name)
@@ -74,7 +58,7 @@ func getNode(held dataset.Held) (*Node, error) {
 // listCoveredNodes returns the datasets of a backup or a verification: all of them for the Node that Open has returned, and otherwise n.
 func (n *Node) listCoveredNodes() (nodes []*Node, err error) {
 	list, _ := n.datasets.List()
-	if n != n.root || len(list) == 0 || n.closing.Err() != nil {
+	if n != n.root || len(list) == 0 || n.gate.Closing.Err() != nil {
 		return []*Node{n}, nil
 	}
 	for _, held := range list {
@@ -117,12 +101,12 @@ func (n *Node) WatchDatasets(ctx context.Context) iter.Seq[[]DatasetAccess] {
 			list, changed := n.datasets.List()
 			current := make([]DatasetAccess, len(list))
 			for index, held := range list {
-				current[index] = DatasetAccess{held.Name, describeAccess(held)}
+				current[index] = DatasetAccess{Name: held.Name, Access: describeAccess(held)}
 			}
-			if n.root.closing.Err() != nil || (previous == nil || !slices.Equal(current, previous)) && !yield(slices.Clone(current)) {
+			if n.root.gate.Closing.Err() != nil || (previous == nil || !slices.Equal(current, previous)) && !yield(slices.Clone(current)) {
 				return
 			}
-			if previous = current; waitForEvent(ctx, n.root.closing, changed) != nil {
+			if previous = current; instance.WaitForEvent(ctx, n.root.gate.Closing, changed) != nil {
 				return
 			}
 		}
@@ -142,7 +126,7 @@ func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
 		return BlockID(descriptor.Genesis), nil
 	}
 	err = n.datasets.UseDirectory(name, func(replica dataset.Replica) (err error) {
-		if n.root.closing.Err() != nil {
+		if n.root.gate.Closing.Err() != nil {
 			return ErrClosed
 		}
 		opened, isOpen := replica.(heldNode)
@@ -162,7 +146,7 @@ func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
 // AddStatement takes one or more PEM descriptors and grants that the fleet CA signed, and passes them on to the fleet. It returns once they
 // are on stable storage, and this node's datasets follow them. A statement that has been replaced has no effect. Any other data is ErrInvalid.
 func (n *Node) AddStatement(data []byte) error {
-	err := n.root.useNode(func() error { return n.overlay.AddStatements(data) })
+	err := n.root.gate.UseNode(func() error { return n.overlay.AddStatements(data) })
 	switch {
 	case errors.Is(err, statement.ErrInvalid):
 		return fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -199,6 +199,29 @@ func TestWritesOfAModifiedReaderReachNobody(t *testing.T) {
 	}
 }
 
+func TestModifiedReaderGetsNoBlockWhileItIsLeaving(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	catalogue := fleet.createDataset("catalogue", relay)
+	reader := fleet.openReady("reader", identity.RoleTablet, relay)
+	grant := fleet.signGrants(makeGrant("reader", "catalogue:read"))
+	requireNoError(t, relay.AddStatement(grant))
+	waitForDataset(t, reader, "catalogue")
+	requireNoError(t, reader.Close())
+	fleet.addGrant(relay, "reader")
+	putValue(t, catalogue, "key", "value")
+
+	device := startModifiedDevice(t, fleet.options["reader"].CredentialsFile, grant)
+	replicaStore := device.serveStore(t, "reader", "catalogue", fleet.getDatasetDirectory("reader", "catalogue"))
+	waitUntil(t, "the former reader is connected", func() bool {
+		return slices.ContainsFunc(catalogue.Status().Peers, func(peer dagkv.PeerStatus) bool { return peer.ReadOnly })
+	})
+	time.Sleep(time.Second) // The test can only pass by mistake on a slow machine.
+	if count := replicaStore.View().BlockCount; count != 1 {
+		t.Errorf("the former reader has %d blocks, expected only the first", count)
+	}
+}
+
 func TestEmptyRelayRefusesAWrongGenesis(t *testing.T) {
 	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)

@@ -23,10 +23,13 @@ const partialDirectoryName = "partial"
 // segmentDirectoryName holds a relay's blocks as it sends them to tablets. They are derived from the log.
 const segmentDirectoryName = "edits"
 
+// cutDirectoryName holds the layers that a relay serves. They are derived from the state.
+const cutDirectoryName = "cuts"
+
 // subdirectories are the paths of a node's directories outside its store.
 type subdirectories struct {
-	partial, segments, indexes, watermark, network string
-	replacedNetwork                                []string
+	partial, segments, cuts, indexes, watermark, network string
+	replacedNetwork                                      []string
 }
 
 // openSubdirectories replaces the unreadable directories. A relay may be the only holder of a revocation, so it fails instead
@@ -34,7 +37,8 @@ type subdirectories struct {
 // Without its watermark, a node cannot rule out a rollback, and recovers.
 func openSubdirectories(replicaStore *store.Store, dataDirectory string, isRelay bool) (paths subdirectories, err error) {
 	for name, path := range map[string]*string{
-		partialDirectoryName: &paths.partial, segmentDirectoryName: &paths.segments, indexDirectoryName: &paths.indexes, watermark.DirectoryName: &paths.watermark,
+		partialDirectoryName: &paths.partial, segmentDirectoryName: &paths.segments, cutDirectoryName: &paths.cuts,
+		indexDirectoryName: &paths.indexes, watermark.DirectoryName: &paths.watermark,
 	} {
 		if *path, err = replicaStore.OpenDisposableDirectory(name); err != nil {
 			return paths, err
@@ -83,7 +87,7 @@ func claimSubdirectories(directory string) error {
 	if err != nil {
 		return err
 	}
-	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName, control.DirectoryName,
+	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, cutDirectoryName, watermark.DirectoryName, control.DirectoryName,
 		indexDirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName)
 	for _, name := range foreignNames {
 		if slices.Contains(names, strings.ToLower(name)) {

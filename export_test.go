@@ -4,12 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/store/state"
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // HasHoleAnswer reports whether a connected peer has answered if it has the state that a rebuild would discard.
 func (n *Node) HasHoleAnswer() bool {
-	return slices.ContainsFunc(n.getRun().replica.Status(0).Peers, func(peer syncer.PeerStatus) bool { return peer.HasHoleAnswer })
+	return slices.ContainsFunc(n.gate.GetRun().Replica.Status(0).Peers, func(peer syncer.PeerStatus) bool { return peer.HasHoleAnswer })
 }
 
 // WaitForDeclinedRebuild returns nil once waitUntilRebuildable has checked the current peers and waits again.
@@ -26,21 +27,30 @@ func (n *Node) WaitForDeclinedRebuild(ctx context.Context) error {
 
 // AcquireWatchSlots takes every slot in which watchers read packs.
 func (n *Node) AcquireWatchSlots() (release func()) {
-	for range n.readBudget.watcherCount {
-		<-n.readBudget.watchSlots
+	for range n.gate.ReadBudget.WatcherCount {
+		<-n.gate.ReadBudget.WatchSlots
 	}
 	return func() {
-		for range n.readBudget.watcherCount {
-			n.readBudget.watchSlots <- nil
+		for range n.gate.ReadBudget.WatcherCount {
+			n.gate.ReadBudget.WatchSlots <- nil
 		}
 	}
 }
 
 // ReserveVersions delays later writes by 1 ms for each element of keys, as writes in progress do.
 func (n *Node) ReserveVersions(keys []string) (release func()) {
-	_, release = n.reserveVersions(keys)
+	_, release = n.table.ReserveVersions(keys)
 	return release
 }
 
 // CountCurrentIndexes returns how many declared indexes describe the newest view.
-func (n *Node) CountCurrentIndexes() int { return n.getRun().indexes.CountCurrent() }
+func (n *Node) CountCurrentIndexes() int { return n.gate.GetRun().Indexes.CountCurrent() }
+
+// RemoveWinner removes the greatest version of key as a scan does a named one. That adds no block.
+func RemoveWinner(n *Node, key string) error {
+	live, err := n.gate.Store.FindVersions([]byte(key))
+	if err != nil {
+		return err
+	}
+	return n.gate.Store.RemoveNamedVersions([]state.KeyVersion{{Key: []byte(key), Version: live[0].Version}})
+}

@@ -8,38 +8,11 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/nodestatus"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 )
-
-// FleetDevice is what the relays know of one device. Its JSON form is a line of GET /v1/fleet.
-type FleetDevice struct {
-	// Dataset is set only in a list of several datasets, which has a row for each that the device has connected to.
-	Dataset string `json:"dataset,omitzero"`
-	Name    string `json:"name"`
-	Role    string `json:"role"`
-	// Version is the device's release of dagkv.
-	Version string `json:"version"`
-	// IsConnected says that the device has a connection to some relay.
-	IsConnected bool `json:"is_connected"`
-	// Relay is the relay that reports the device, or did so last. A relay reports itself.
-	Relay       string    `json:"relay"`
-	LastContact time.Time `json:"last_contact"`
-	// LagBlocks is how many blocks the device lacks. It keeps growing while the device is disconnected.
-	LagBlocks uint64 `json:"lag_blocks"`
-	// UnreplicatedBlocks counts the writes whose only copy was on the device at LastContact.
-	UnreplicatedBlocks uint64     `json:"unreplicated_blocks"`
-	Health             HealthCode `json:"health"`
-	// IsBlocked says that the device has refused data calls for 30 s, and waits for something that needs an operator.
-	IsBlocked bool `json:"is_blocked"`
-	// AwaitedCount counts the devices that a wiped or restored device waits for. AwaitedDevices has the first three of them.
-	AwaitedCount   uint64   `json:"awaited_count,omitempty"`
-	AwaitedDevices []string `json:"awaited_devices,omitempty"`
-	// NeedsUpgrade says that the device last connected with a protocol that this relay refuses.
-	NeedsUpgrade bool `json:"needs_upgrade"`
-	// Condition summarizes the other fields; see DeriveCondition.
-	Condition Condition `json:"condition"`
-}
 
 // Fleet returns every device that has ever connected to a relay, this one included, sorted by name.
 // It answers in every state, and reads nothing from disk. On a tablet it returns ErrNotRelay.
@@ -47,11 +20,11 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 	if n.credentials.Role != identity.RoleRelay {
 		return nil, ErrNotRelay
 	}
-	if cause := cmp.Or(context.Cause(n.closing), context.Cause(n.getRun().running)); cause != nil && !errors.Is(cause, errRebuilding) {
+	if cause := cmp.Or(context.Cause(n.gate.Closing), context.Cause(n.gate.GetRun().Running)); cause != nil && !errors.Is(cause, instance.ErrRebuilding) {
 		return nil, cause
 	}
 	now := time.Now()
-	records := n.getRun().replica.ListFleet(now)
+	records := n.gate.GetRun().Replica.ListFleet(now)
 	devices := make([]FleetDevice, len(records))
 	for i := range records {
 		record, report := &records[i], &records[i].Report
@@ -59,6 +32,7 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 			Name: record.Name, Role: string(identity.RoleTablet), Version: report.Version, IsConnected: report.IsConnected, Relay: report.Reporter,
 			LastContact: report.LastContact.UTC(), LagBlocks: report.LagBlocks, UnreplicatedBlocks: report.UnreplicatedBlocks,
 			Health: deriveDeviceHealth(report, now), IsBlocked: report.IsBlocked, NeedsUpgrade: report.IsOutdated,
+			UnreplicatedAttachmentBytes: report.UnreplicatedAttachmentBytes,
 		}
 		if report.AwaitedCount > 0 {
 			devices[i].AwaitedCount, devices[i].AwaitedDevices = report.AwaitedCount, report.ListAwaited()
@@ -85,7 +59,7 @@ func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 	switch {
 	case slices.Contains([]HealthCode{HealthStorageError, HealthJoining, HealthRecovering, HealthDamagedBlocks, HealthLostWrites}, own):
 		return own
-	case !report.IsConnected && now.Sub(report.LastContact) < healthGracePeriod:
+	case !report.IsConnected && now.Sub(report.LastContact) < nodestatus.HealthGracePeriod:
 		return HealthReconnecting
 	case !report.IsConnected:
 		return HealthOffline
@@ -123,7 +97,7 @@ func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) 
 		if lastUnblockedTime.IsZero() || health.Severity != SeverityWarning || health.Code != HealthJoining && health.Code != HealthRecovering {
 			lastUnblockedTime = now
 		}
-		own.IsBlocked = now.Sub(lastUnblockedTime) >= healthGracePeriod
+		own.IsBlocked = now.Sub(lastUnblockedTime) >= nodestatus.HealthGracePeriod
 		return own
 	}
 }

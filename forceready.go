@@ -16,14 +16,14 @@ const forceReadyTimeout = 10 * time.Second
 // data. Reads may then return older values than before. It has no effect on a ready node, and returns ErrNotReady
 // for one without any block. After ErrStorage, the node becomes ready as soon as its disk accepts that state.
 func (n *Node) ForceReady() error {
-	run := n.getRun()
-	if err := n.useRun(run, func() error {
-		if run.store.View().End == 0 {
+	run := n.gate.GetRun()
+	if err := n.gate.UseRun(run, func() error {
+		if run.Store.View().End == 0 {
 			return fmt.Errorf("%w: it has no block to serve, and must first reach a peer", ErrNotReady)
 		}
-		if run.replica.State() != syncer.StateReady {
+		if run.Replica.State() != syncer.StateReady {
 			n.logger.Warn("forced to be ready; reads may return older values than before")
-			run.replica.ForceReady()
+			run.Replica.ForceReady()
 		}
 		return nil
 	}); err != nil {
@@ -31,7 +31,7 @@ func (n *Node) ForceReady() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), forceReadyTimeout)
 	defer cancel()
-	err := run.waitFor(ctx, run.replica.Ready())
+	err := run.WaitFor(ctx, run.Replica.Ready())
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%w: the ready state is not durable after %v", ErrStorage, forceReadyTimeout)
 	}

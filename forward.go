@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/changefeed"
+	"github.com/norvane/dagkv/internal/keyhistory"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -42,7 +44,7 @@ type ForwardProgress struct {
 func (n *Node) Forward(ctx context.Context, options ForwardOptions) iter.Seq2[ForwardProgress, error] {
 	return func(yield func(ForwardProgress, error) bool) {
 		f := &forwarder{source: n, options: options, carriers: map[carrierKey]*block.Block{}, report: func(progress ForwardProgress) bool { return yield(progress, nil) }}
-		if err := f.run(ctx); err != nil && !errors.Is(err, errIterationStopped) {
+		if err := f.run(ctx); err != nil && !errors.Is(err, changefeed.ErrIterationStopped) {
 			yield(f.progress, err)
 		}
 	}
@@ -124,8 +126,8 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 
 // listKeys returns up to forwardBatchKeys keys after startAfter, also those that have only tombstones.
 func (f *forwarder) listKeys(ctx context.Context, n *Node, startAfter string) (keys []string, err error) {
-	err = n.useData(ctx, func() (err error) {
-		scanner, err := n.store.NewScanner([]byte(f.options.Prefix), []byte(startAfter))
+	err = n.gate.UseData(ctx, func() (err error) {
+		scanner, err := n.gate.Store.NewScanner([]byte(f.options.Prefix), []byte(startAfter))
 		if err != nil {
 			return err
 		}
@@ -158,7 +160,7 @@ func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isListed boo
 	}
 	f.progress.KeyCount, f.progress.IsCopied = f.progress.KeyCount+uint64(len(keys)), f.progress.IsCopied || isListed && len(f.deferredKeys) == 0
 	if !f.report(f.progress) {
-		return errIterationStopped
+		return changefeed.ErrIterationStopped
 	}
 	return nil
 }
@@ -166,15 +168,15 @@ func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isListed boo
 // addKey adds the operations that give the destination the source's live versions of key.
 func (f *forwarder) addKey(ctx context.Context, key string) error {
 	var present, forwarded []store.Entry
-	if err := f.destination.useVersions(ctx, key, func(live []store.Entry) (err error) {
+	if err := f.destination.table.UseVersions(ctx, key, func(live []store.Entry) (err error) {
 		present = live
-		forwarded, err = f.destination.store.SelectForeign([]byte(key), live)
+		forwarded, err = f.destination.gate.Store.SelectForeign([]byte(key), live)
 		return err
 	}); err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	var copies []*block.Block
-	err := f.source.useVersions(ctx, key, func(live []store.Entry) error {
+	err := f.source.table.UseVersions(ctx, key, func(live []store.Entry) error {
 		stale, err := f.listSuperseded([]byte(key), live, present, forwarded)
 		for copies = nil; len(live) > 0 && err == nil; live = live[1:] {
 			entry := live[0]
@@ -184,7 +186,7 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 				continue
 			}
 			var content store.Content
-			content, err = f.source.store.ReadContent([]byte(key), entry)
+			content, err = f.source.gate.Store.ReadContent([]byte(key), entry)
 			copies = append(copies, &block.Block{
 				Time: entry.Version.Time, Author: bytes.Clone(content.Author), Origin: &block.Origin{HashPrefix: entry.Version.HashPrefix},
 				Operations: []block.Operation{{Key: []byte(key), Value: bytes.Clone(content.Value), Deleted: entry.Deleted, Supersedes: stale}},
@@ -219,7 +221,7 @@ func (f *forwarder) copyPurgedTombstone(ctx context.Context, key string, forward
 		version, err := block.ParseVersion(string(last.Version))
 		var stale []block.Version
 		if err == nil {
-			err = f.source.useData(ctx, func() (err error) {
+			err = f.source.gate.UseData(ctx, func() (err error) {
 				stale, err = f.listSuperseded([]byte(key), []store.Entry{{Version: version}}, forwarded, forwarded)
 				return err
 			})
@@ -229,15 +231,15 @@ func (f *forwarder) copyPurgedTombstone(ctx context.Context, key string, forward
 			Operations: []block.Operation{{Key: []byte(key), Deleted: true, Supersedes: stale}},
 		}}, err
 	}
-	return nil, f.source.useData(ctx, f.source.requireHistory)
+	return nil, f.source.gate.UseData(ctx, f.source.requireHistory)
 }
 
 // requireHistory fails unless n stores every block that it has merged. The caller is within useStore.
 func (n *Node) requireHistory() error {
 	switch {
-	case n.store.View().CountUnstored() == 0:
+	case n.gate.Store.View().CountUnstored() == 0:
 		return nil
-	case n.replica.IsFillingHoles():
+	case n.gate.Replica.IsFillingHoles():
 		return fmt.Errorf("%w: it is still fetching the history of dataset %q", ErrNotReady, n.name)
 	}
 	return fmt.Errorf("%w: device %q lacks history of dataset %q, and could revive overwritten values; forward on a relay that has all of it",
@@ -247,7 +249,7 @@ func (n *Node) requireHistory() error {
 // listSuperseded returns, in ascending order, those of the destination's versions present that the source has had, and has superseded by one of live.
 // It fails if the source may have forgotten one of forwarded, those of present that are copies.
 func (f *forwarder) listSuperseded(key []byte, live, present, forwarded []store.Entry) (superseded []block.Version, err error) {
-	source := f.source.store
+	source := f.source.gate.Store
 	for _, entry := range slices.Backward(present) {
 		version := entry.Version
 		if version.Time >= live[0].Version.Time || containsVersion(live, version) {
@@ -279,13 +281,13 @@ func isStoredAndSuperseded(source *store.Store, key []byte, version block.Versio
 		return false, err
 	}
 	positions, err := source.FindVersionPositions(key, version)
-	walk, step := &versionWalk{store: source, key: key}, &walkStep{}
-	for i := 0; i < len(positions) && err == nil && !step.hasBlock; i++ {
-		if err = walk.readBlock(positions[i], version, step); errors.Is(err, store.ErrPruned) {
+	walk, step := &keyhistory.Walk{Store: source, Key: key}, &keyhistory.Step{}
+	for i := 0; i < len(positions) && err == nil && !step.HasBlock; i++ {
+		if err = walk.ReadBlock(positions[i], version, step); errors.Is(err, store.ErrPruned) {
 			err = nil
 		}
 	}
-	return step.hasBlock && (step.position < end || store.IsFilledPosition(step.position)), err
+	return step.HasBlock && (step.Position < end || store.IsFilledPosition(step.Position)), err
 }
 
 func containsVersion(entries []store.Entry, version block.Version) bool {
@@ -318,13 +320,13 @@ func (f *forwarder) commit(ctx context.Context) error {
 	clear(f.carriers)
 	f.carrierBytes = 0
 	defer f.endAttachments(true)
-	return f.destination.useData(ctx, func() error {
+	return f.destination.gate.UseData(ctx, func() error {
 		// Only its history tells a version that was forwarded and overwritten long ago from a late edit.
 		if err := f.destination.requireHistory(); err != nil {
 			return err
 		}
-		return f.destination.useWriteAccess(func() error {
-			addedCount, err := f.destination.store.CarryForeign(carriers)
+		return f.destination.gate.UseWriteAccess(func() error {
+			addedCount, err := f.destination.gate.Store.CarryForeign(carriers)
 			f.progress.VersionCount += addedCount
 			return err
 		})

@@ -12,6 +12,8 @@ import (
 	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/files"
+	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/nodestatus"
 )
 
 // deferredKeyInterval spaces the attempts to forward a key whose attachment no peer had.
@@ -20,7 +22,7 @@ const deferredKeyInterval = 5 * time.Second
 // pinnedContent is an attachment that a forwarder has copied, and whose reference it has not yet committed.
 type pinnedContent struct {
 	ref files.Ref
-	run *replicaRun
+	run *instance.Run
 }
 
 // copyAttachments gives the destination the content that copies refer to, since each dataset has its own.
@@ -44,7 +46,7 @@ func (f *forwarder) copyAttachments(ctx context.Context, copies []*block.Block) 
 // endAttachments follows a commit, or the end of the forwarder.
 func (f *forwarder) endAttachments(mayBeSaved bool) {
 	for _, content := range f.pinned {
-		content.run.attachments.EndWrite(content.ref, mayBeSaved)
+		content.run.Attachments.EndWrite(content.ref, mayBeSaved)
 	}
 	f.pinned = nil
 }
@@ -64,7 +66,7 @@ func (f *forwarder) checkDeferredKeys() error {
 		return nil
 	}
 	return fmt.Errorf("%w: no connected peer has the attachments of %s, such as %.64q; the others are forwarded",
-		ErrUnavailable, formatCount(uint64(len(f.deferredKeys)), "key"), slices.Min(slices.Collect(maps.Keys(f.deferredKeys))))
+		ErrUnavailable, nodestatus.FormatCount(uint64(len(f.deferredKeys)), "key"), slices.Min(slices.Collect(maps.Keys(f.deferredKeys))))
 }
 
 // addRetries returns changes with a change of the deferred keys after each deferredKeyInterval.

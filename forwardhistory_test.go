@@ -8,7 +8,6 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func getForwardError(t *testing.T, source *dagkv.Node) (failure error) {
@@ -103,13 +102,17 @@ func forwardOnBothSidesOfAPartition(t *testing.T) (north, secondNorth, pruned *d
 	return north, secondNorth, pruned
 }
 
-func TestKnownFaultSecondForwarderLeavesAConflictOnAPrunedTablet(t *testing.T) {
+func TestSecondForwarderLeavesNoConflictOnAPrunedTablet(t *testing.T) {
 	_, secondNorth, pruned := forwardOnBothSidesOfAPartition(t)
 	requireNoError(t, pruned.SetSyncMode(dagkv.SyncOff))
 	copyHistory(t, secondNorth, pruned)
-	versions, err := pruned.Versions(t.Context(), "north/hot")
-	requireNoError(t, err)
-	knownfault.ExpectFailure(t, len(versions) == 1, "an overwritten value returns as a conflict")
+	expectLiveValues(t, pruned, "north/hot", "[relay:39]")
+	requireNoError(t, pruned.SetSyncMode(dagkv.SyncFull))
+	waitUntil(t, "the tablet has merged the second carrier", func() bool {
+		_, err := pruned.Get(t.Context(), "marker")
+		return err == nil
+	})
+	expectLiveValues(t, pruned, "north/hot", "[relay:39]")
 }
 
 func TestVerificationRemovesTheConflictOfASecondForwarder(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/dataset"
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/store"
@@ -18,9 +19,7 @@ import (
 type heldNode struct{ *Node }
 
 func (h heldNode) SetMode(mode dataset.Mode) {
-	h.writeGate.Lock()
-	h.isWritable = mode.IsWritable
-	h.writeGate.Unlock()
+	h.gate.SetWritable(mode.IsWritable)
 	h.changeDownloads(func() { h.isLeaving = mode.IsLeaving })
 	if !mode.IsConnected || mode.IsUnlisted != h.isUnlisted {
 		h.disconnect()
@@ -35,10 +34,10 @@ func (h heldNode) SetMode(mode dataset.Mode) {
 		h.overlay.StartAccepting()
 	}
 	// A later run waits its full time for the peers to reconnect.
-	run := h.getRun()
+	run := h.gate.GetRun()
 	h.tasks.Go(func() {
-		if run.waitFor(context.Background(), mesh.SeedsTried()) == nil {
-			run.replica.SetSeedsTried()
+		if run.WaitFor(context.Background(), mesh.SeedsTried()) == nil {
+			run.Replica.SetSeedsTried()
 		}
 	})
 	h.waitForRollbackCheck(mesh)
@@ -54,11 +53,11 @@ func (h heldNode) SetDownloadsPaused(isPaused bool) {
 	h.runMutex.Lock()
 	defer h.runMutex.Unlock()
 	h.isDownloadPaused = isPaused
-	h.replica.SetDownloadsPaused(isPaused)
+	h.gate.Replica.SetDownloadsPaused(isPaused)
 }
 
 func (h heldNode) GetProgress() dataset.Progress {
-	replica := h.getRun().replica
+	replica := h.gate.GetRun().Replica
 	status := replica.Status(0)
 	download, _ := replica.GetBacklogs(time.Now())
 	return dataset.Progress{
@@ -68,12 +67,12 @@ func (h heldNode) GetProgress() dataset.Progress {
 }
 
 func (h heldNode) GetContent(ctx context.Context) (content dataset.Content, err error) {
-	err = h.useStore(func() error {
-		view := h.store.View()
+	err = h.gate.UseStore(func() error {
+		view := h.gate.Store.View()
 		needsDownload, err := h.hasUnmergedWrites(ctx)
 		content = dataset.Content{
 			Genesis: view.Genesis.ID(), BlockCount: view.BlockCount,
-			HasWritten: view.Replication.LastNumber > 0, HasUnsentWrites: needsDownload || view.Replication.UnrelayedCount > 0 || h.attachments.HasPins(),
+			HasWritten: view.Replication.LastNumber > 0, HasUnsentWrites: needsDownload || view.Replication.UnrelayedCount > 0 || h.gate.Attachments.HasPins(),
 		}
 		return err
 	})
@@ -82,42 +81,43 @@ func (h heldNode) GetContent(ctx context.Context) (content dataset.Content, err 
 
 // hasUnmergedWrites reports whether the heads may omit a write of this device. The caller is within useStore.
 func (n *Node) hasUnmergedWrites(ctx context.Context) (bool, error) {
-	if n.store.NeedsCarry() || n.store.HasDamagedIndex() || n.store.View().Replication.UnmergedCount > 0 {
+	if n.gate.Store.NeedsCarry() || n.gate.Store.HasDamagedIndex() || n.gate.Store.View().Replication.UnmergedCount > 0 {
 		return true, nil
 	}
-	staged, err := n.store.ListStagedOwnWrites(ctx)
+	staged, err := n.gate.Store.ListStagedOwnWrites(ctx)
 	return len(staged) > 0, err
 }
 
 func (h heldNode) HandOver(ctx context.Context) error {
-	return h.waitAcrossRuns(ctx, func(run *replicaRun) error {
+	return h.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
 		defer h.changeDownloads(func() { h.needsDownload = false })
+		countCopies := func() int { return h.countRequiredCopies(run) }
 		var check *syncer.CopyCheck
-		var hasSentAttachments bool
+		hasSentAttachments := h.statements.Set.GetRights(h.describeSelf(), h.name).IsLeavingReader // No relay takes them.
 		var checked *store.View
 		for hasUnmerged, lastView := false, (*store.View)(nil); ; {
-			tick, view := run.replica.NextTick(), run.store.View()
+			tick, view := run.Replica.NextTick(), run.Store.View()
 			if view != lastView || hasUnmerged {
-				if err := h.useRun(run, func() (err error) {
+				if err := h.gate.UseRun(run, func() (err error) {
 					hasUnmerged, err = h.hasUnmergedWrites(ctx)
 					return err
 				}); err != nil {
 					return err
 				}
 				// Those writes merge only after their ancestors, and a damaged block is sent only after its repair.
-				h.changeDownloads(func() { h.needsDownload = hasUnmerged || run.store.CountDamaged() > 0 })
+				h.changeDownloads(func() { h.needsDownload = hasUnmerged || run.Store.CountDamaged() > 0 })
 				lastView = view
 			}
 			isUploadOnly := h.isLeaving // Only the manager's calls write it, and this is one.
 			if check == nil || isUploadOnly && view.Digest() != checked.Digest() || hasUnmerged {
-				checked, check = view, run.replica.NewCopyCheck()
-				// A relay that is still joining may need this node, as the last ready one, to become ready.
-				check.RequireReadyPeer(h.isStayingRelay)
+				checked, check = view, run.Replica.NewCopyCheck()
 			}
+			// A relay that is still joining may need this node, as the last ready one, to become ready.
+			check.RequireRelays(countCopies())
 			if !hasUnmerged && view.Replication.UnrelayedCount == 0 && (view.BlockCount == 0 || check.Poll(time.Now())) {
 				// A relay goes on taking attachments from tablets that have not heard of its departure.
-				if !hasSentAttachments || run.attachments.HasPins() {
-					if err := run.waitForAttachments(ctx, false); err != nil {
+				if !hasSentAttachments || run.Attachments.HasPins() {
+					if err := handOverAttachments(ctx, run, countCopies); err != nil {
 						return err
 					}
 					hasSentAttachments, check = true, nil
@@ -125,7 +125,7 @@ func (h heldNode) HandOver(ctx context.Context) error {
 				}
 				return h.endHandOver(ctx, run, checked)
 			}
-			if err := run.waitFor(ctx, tick); err != nil {
+			if err := run.WaitFor(ctx, tick); err != nil {
 				return err
 			}
 		}
@@ -133,20 +133,43 @@ func (h heldNode) HandOver(ctx context.Context) error {
 }
 
 // endHandOver takes the view that a relay has confirmed.
-func (h heldNode) endHandOver(ctx context.Context, run *replicaRun, checked *store.View) error {
+func (h heldNode) endHandOver(ctx context.Context, run *instance.Run, checked *store.View) error {
 	if !h.isLeaving {
 		return ctx.Err() // The replica goes on as a reader.
 	}
 	// A pack that was received before the downloads ended may still have merged.
-	if h.disconnect(); run.store.View().Digest() != checked.Digest() || run.attachments.HasPins() {
+	if h.disconnect(); run.Store.View().Digest() != checked.Digest() || run.Attachments.HasPins() {
 		return fmt.Errorf("%w: blocks or attachments have arrived during the last check", ErrBusy)
 	}
-	return cmp.Or(context.Cause(run.running), ctx.Err())
+	return cmp.Or(context.Cause(run.Running), ctx.Err())
 }
 
-func (n *Node) isStayingRelay(peer syncer.Peer) bool {
-	rights := n.statements.Set.GetRights(statement.Device{Name: peer.Name, IsRelay: true}, n.name)
-	return peer.IsRelay && rights.MayConnect() && !rights.IsLeaving()
+func (n *Node) isStayingRelay(name string) bool {
+	rights := n.statements.Set.GetRights(statement.Device{Name: name, IsRelay: true}, n.name)
+	return rights.MayConnect() && !rights.IsLeaving() && !n.isRevoked(name)
+}
+
+// countRequiredCopies returns how many relays must have the data of a node that leaves, so that the loss of one of them then loses nothing.
+// The blocks of a tablet that has written none are also with their authors.
+func (n *Node) countRequiredCopies(run *instance.Run) int {
+	if len(n.listOtherRelays(run.Replica)) > 1 && (n.isRelay() || run.Store.View().Replication.LastNumber > 0) {
+		return 2
+	}
+	return 1
+}
+
+// listOtherRelays returns the dataset's relays, except this node and the revoked ones.
+func (n *Node) listOtherRelays(replica *syncer.Replica) (names []string) {
+	descriptor := n.statements.Set.GetDescriptor(n.name)
+	if descriptor == nil {
+		return replica.ListRelays()
+	}
+	for _, relay := range descriptor.Relays {
+		if relay.Name != n.credentials.Name && !n.isRevoked(relay.Name) {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
 }
 
 func (h heldNode) Close() {
@@ -172,7 +195,7 @@ func (h heldNode) stopHolding(cause error) {
 }
 
 func (h heldNode) closeStoreAndLog() {
-	if err := h.closeStore(); err != nil {
+	if err := h.gate.CloseStore(); err != nil {
 		h.logger.Warn("cannot close the store", "error", err)
 	}
 }
@@ -182,7 +205,7 @@ func (n *Node) changeDownloads(change func()) {
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
 	change()
-	n.limitReplica(n.replica)
+	n.limitReplica(n.gate.Replica)
 }
 
 // limitReplica needs runMutex.
@@ -203,18 +226,3 @@ func (n *Node) getDatasetSyncMode() SyncMode {
 }
 
 func (n *Node) limitDownloads() { n.changeDownloads(func() {}) }
-
-// useWriteAccess keeps the node's grant from ending while write runs.
-func (n *Node) useWriteAccess(write func() error) error {
-	n.writeGate.RLock()
-	defer n.writeGate.RUnlock()
-	if !n.isWritable {
-		return fmt.Errorf("%w: device %q has no write access to the dataset %q", ErrForbidden, n.credentials.Name, n.name)
-	}
-	return write()
-}
-
-// useStoreToWrite is useStore within useWriteAccess.
-func (n *Node) useStoreToWrite(write func() error) error {
-	return n.useStore(func() error { return n.useWriteAccess(write) })
-}

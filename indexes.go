@@ -1,7 +1,6 @@
 package dagkv
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,8 +8,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/keyvalue"
 	"github.com/norvane/dagkv/internal/query"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -68,7 +68,7 @@ func (n *Node) ScanIndex(ctx context.Context, name string, options IndexOptions)
 		defer func() { reader.Close() }()
 		for match, err := range n.scanMatches(ctx, ScanOptions{Prefix: definition.Prefix, Limit: options.Limit}, func() matchSource {
 			reader.Close()
-			reader = n.indexes.GetIndex(name).NewReader(selection, options.Limit)
+			reader = n.gate.Indexes.GetIndex(name).NewReader(selection, options.Limit)
 			return reader.ReadMatch
 		}) {
 			if !yield(match.Document, err) {
@@ -84,12 +84,12 @@ func (n *Node) ScanIndex(ctx context.Context, name string, options IndexOptions)
 func (n *Node) WatchIndex(ctx context.Context, name string, options IndexOptions) iter.Seq2[IndexEvent, error] {
 	return func(yield func(IndexEvent, error) bool) {
 		definition, selection, err := n.selectIndex(name, options)
-		w := &indexWatcher{node: n, definition: definition, live: query.NewLive(selection, options.Limit, n.readBudget.liveQueryMemory), yield: yield, needsMarker: true}
+		w := &indexWatcher{node: n, definition: definition, live: query.NewLive(selection, options.Limit, n.gate.ReadBudget.LiveQueryMemory), yield: yield, needsMarker: true}
 		defer w.live.Close()
 		for hasStarted := false; err == nil; hasStarted = true {
-			run := n.getRun()
-			if view := run.store.View(); w.live.IsCurrent(run.getWatchTimeline(view), view.End) {
-				err = run.waitFor(ctx, view.Superseded())
+			run := n.gate.GetRun()
+			if view := run.Store.View(); w.live.IsCurrent(run.GetWatchTimeline(view), view.End) {
+				err = run.WaitFor(ctx, view.Superseded())
 			} else {
 				err = w.runRound(ctx)
 			}
@@ -121,7 +121,7 @@ func (w *indexWatcher) runRound(ctx context.Context) error {
 	defer func() { reader.Close() }()
 	for match, err := range w.node.scanMatches(ctx, ScanOptions{Prefix: w.definition.Prefix}, func() matchSource {
 		reader.Close()
-		round = w.live.NewRound(w.node.indexes.GetIndex(w.definition.Name))
+		round = w.live.NewRound(w.node.gate.Indexes.GetIndex(w.definition.Name))
 		reader = round.Reader
 		return round.ReadMatch
 	}) {
@@ -167,19 +167,19 @@ func (n *Node) scanMatches(ctx context.Context, options ScanOptions, newSource f
 		// A query without an index reads all documents in one step, which must not delay the end of the run.
 		runContext, cancel := ctx, func() {}
 		defer func() { cancel() }()
-		for _, err := range n.scanSource(ctx, options, store.WithValue, func() recordSource {
+		for _, err := range n.table.ScanSource(ctx, options, store.WithValue, func() keyvalue.RecordSource {
 			cancel()
-			runContext, cancel = n.deriveContext(ctx)
+			runContext, cancel = n.gate.DeriveContext(ctx)
 			queue = nil
-			readMatch, run := newSource(), n.replicaRun
+			readMatch, run := newSource(), n.gate.Run
 			return func(_ context.Context, scanner *store.Scanner) (Record, error) {
 				match, err := readMatch(runContext, scanner)
-				if err != nil && ctx.Err() == nil && run.running.Err() != nil {
-					return Record{}, context.Cause(run.running)
+				if err != nil && ctx.Err() == nil && run.Running.Err() != nil {
+					return Record{}, context.Cause(run.Running)
 				} else if err != nil {
 					return Record{}, err
 				}
-				queue = append(queue, indexMatch{Document{Key: match.Key, Value: match.Value, Versions: listVersions(match.Versions), ConflictCount: match.ConflictCount}, match.Digest})
+				queue = append(queue, indexMatch{Document{Key: match.Key, Value: match.Value, Versions: keyvalue.ListVersions(match.Versions), ConflictCount: match.ConflictCount}, match.Digest})
 				return Record{Key: match.Key, Value: match.Value}, nil
 			}
 		}) {
@@ -237,46 +237,24 @@ func (noIndexError) Error() string { return "declare it with --index or Options.
 func (noIndexError) Unwrap() error { return ErrNotFound }
 
 // newIndexSet returns the declared indexes of run, whose replica may be set later.
-func (n *Node) newIndexSet(run *replicaRun) *query.Set {
+func (n *Node) newIndexSet(run *instance.Run) *query.Set {
 	return query.NewSet(query.Config{
-		Definitions: n.indexDefinitions, ScanSlots: n.readBudget.queryScanSlots, Logger: n.logger,
+		Definitions: n.indexDefinitions, ScanSlots: n.gate.ReadBudget.QueryScanSlots, Logger: n.logger,
 		Directory: layout.Directory{FS: fileutil.Disk, Path: n.directories.indexes},
 		Source: query.Source{
-			Store: run.store, GetTimeline: func() uint64 { return run.getWatchTimeline(run.store.View()) },
-			NewDocumentReader: func() query.DocumentReader { return (&documentScanner{slots: n.readBudget.documentSlots}).readIndexed },
+			Store: run.Store, GetTimeline: func() uint64 { return run.GetWatchTimeline(run.Store.View()) },
+			NewDocumentReader: n.table.NewIndexedDocumentReader,
 			AcquirePackSlot: func() func() {
-				slot := <-n.readBudget.watchSlots
-				return func() { n.readBudget.watchSlots <- slot }
+				slot := <-n.gate.ReadBudget.WatchSlots
+				return func() { n.gate.ReadBudget.WatchSlots <- slot }
 			},
 		},
 	})
 }
 
 // updateIndexes waits until the replica is ready, since a catch-up would replace most of the rows that it writes before.
-func (run *replicaRun) updateIndexes() {
-	if run.waitFor(context.Background(), run.replica.Ready()) == nil {
-		run.indexes.Run(run.running)
+func updateIndexes(run *instance.Run) {
+	if run.WaitFor(context.Background(), run.Replica.Ready()) == nil {
+		run.Indexes.Run(run.Running)
 	}
-}
-
-// readIndexed is a query.DocumentReader. Above MaxDocumentBytes it merges no version, as mergeRecord does.
-func (s *documentScanner) readIndexed(scanner *store.Scanner, live []store.Entry) (query.Document, error) {
-	winner, err := scanner.ReadContent(live[0])
-	if err != nil {
-		return query.Document{}, err
-	}
-	if len(live) > 1 {
-		winner.Value = bytes.Clone(winner.Value)
-	}
-	defer s.startMerge(scanner, live, winner.Value)()
-	unmerged, err := mergeVersions(&s.merged, winner.Value, live, scanner.ReadContent)
-	if errors.Is(err, document.ErrTooLarge) {
-		unmerged, err = live[1:], s.merged.Parse(winner.Value, live[0].Version.Time)
-	}
-	if errors.Is(err, document.ErrNotDocument) {
-		return query.Document{}, nil
-	} else if err != nil {
-		return query.Document{}, err
-	}
-	return query.Document{Value: s.merged.EncodeObject(), ConflictCount: s.merged.CountConflicts() + len(unmerged)}, nil
 }

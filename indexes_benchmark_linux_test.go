@@ -3,21 +3,25 @@ package dagkv_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func readCPUTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+func readClock(clockID int32) time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(clockID, &value) // It fails only for invalid arguments.
+	return time.Duration(value.Nano())
 }
 
 // waitUntilProcessIsIdle adds the store's background work to the phase that has caused it.
@@ -89,20 +93,26 @@ func BenchmarkIndex(b *testing.B) {
 			if indexCount == 0 {
 				return
 			}
-			var durations []time.Duration
+			// The thread's CPU time omits the waits for a core of a busy machine.
+			var durations, threadTimes []time.Duration
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
 			measure("query", queryCount, func() {
 				for range queryCount {
-					start, count := time.Now(), 0
+					start, threadStart, count := time.Now(), readClock(unix.CLOCK_THREAD_CPUTIME_ID), 0
 					for _, err := range tablet.ScanIndex(b.Context(), jobIndex.Name, dagkv.IndexOptions{Equal: []any{fmt.Sprint("t", random.IntN(technicianCount))}, From: random.IntN(200), Limit: 20}) {
 						check(err)
 						count++
 					}
+					threadTimes = append(threadTimes, readClock(unix.CLOCK_THREAD_CPUTIME_ID)-threadStart)
 					if durations = append(durations, time.Since(start)); count != 20 {
 						b.Fatalf("the query gave %d documents, expected 20", count)
 					}
 				}
 			})
 			slices.Sort(durations)
+			slices.Sort(threadTimes)
+			b.ReportMetric(threadTimes[queryCount*99/100].Seconds()*1000, "p99-cpu-ms/query")
 			b.ReportMetric(durations[queryCount/2].Seconds()*1000, "p50-ms/query")
 			b.ReportMetric(durations[queryCount*99/100].Seconds()*1000, "p99-ms/query")
 		})

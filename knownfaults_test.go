@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -12,25 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
-	"github.com/norvane/dagkv/internal/watermark"
 )
-
-// A kill within watermarkInterval of a write leaves the earlier watermark. The test moves that aside during the write instead.
-func TestKnownFaultCopyAfterTheLastWatermarkIsNotDetected(t *testing.T) {
-	fleet, _, directory := newOfflineTablet(t)
-	image, watermarkPath, keptPath := t.TempDir(), filepath.Join(directory, watermark.DirectoryName), directory+"-watermark"
-	requireNoError(t, os.CopyFS(image, os.DirFS(directory)))
-	tablet := fleet.open("tablet", identity.RoleTablet)
-	requireNoError(t, os.Rename(watermarkPath, keptPath))
-	putValue(t, tablet, "own", "new")
-	requireNoError(t, errors.Join(tablet.Close(), os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(image)),
-		os.RemoveAll(watermarkPath), os.Rename(keptPath, watermarkPath)))
-	record, err := fleet.open("tablet", identity.RoleTablet).Get(t.Context(), "own")
-	if !errors.Is(err, dagkv.ErrNotReady) {
-		requireNoError(t, err)
-	}
-	knownfault.ExpectFailure(t, string(record.Value) != "old", "the tablet serves an older value than before")
-}
 
 func TestKnownFaultDamagedNodeWithoutAPeerRefusesBackups(t *testing.T) {
 	fleet := newTestFleet(t)

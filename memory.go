@@ -1,48 +1,12 @@
 package dagkv
 
-import (
-	"os"
-	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"sync/atomic"
-	"time"
-
-	"github.com/norvane/dagkv/internal/statement"
-	"github.com/norvane/dagkv/internal/syncer"
-)
-
-// TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
-// binary's pages. Open does not set it, since it applies to the whole process; see LimitTabletMemory.
-const TabletMemoryLimitBytes = 68 << 20
+import "github.com/norvane/dagkv/internal/memorylimit"
 
 const (
-	// lowMemoryLimitBytes keeps a tablet that only follows live writes under 64 MiB.
-	lowMemoryLimitBytes = 42 << 20
-	// The low limit may cost one collection per collectionInterval, and maxCollectionBurst more for a checkpoint.
-	collectionInterval = time.Second
-	maxCollectionBurst = 100
-	// A catch-up by blocks receives this much uncompressed data between two collections, and also per second.
-	minCatchUpBytes = 1 << 20
-	// Under the high limit, the heap grows up to it instead of to twice its live size.
-	lowGCPercent, highGCPercent = 100, 400
-	// Above maxHeapBytes, a reader that allocates minPacedBytes waits for a collection.
-	maxHeapBytes  = 88 << 20
-	minPacedBytes = 32 << 10
-
-	// Each dataset after the first raises those three limits by extraDatasetBytes.
-	extraDatasetBytes = 3 << 20
 	// The stores of a tablet with several datasets have a quarter of the usual limits. A relay's have an eighth, if it holds over maxFullSizeDatasets.
 	tabletLimitDivisor, relayLimitDivisor = 4, 8
 	maxFullSizeDatasets                   = 8
 )
-
-// extraDatasetCount counts the running datasets of the process, except one of each data directory.
-var extraDatasetCount atomic.Int64
-
-func getExtraBytes() int64 {
-	return extraDatasetBytes * min(extraDatasetCount.Load(), statement.MaxGrantedDatasets)
-}
 
 // getLimitDivisor returns store.Options.LimitDivisor. The default dataset opens before the statements are read, and may be the whole fleet's.
 func (n *Node) getLimitDivisor() int {
@@ -58,84 +22,11 @@ func (n *Node) getLimitDivisor() int {
 	return tabletLimitDivisor
 }
 
-// isTabletProcess says that LimitTabletMemory manages the memory limit, so the heap is one tablet's.
-var isTabletProcess atomic.Bool
-
-// paceAllocation accompanies an allocation of sizeBytes by a reader, which still holds its slot. When the live heap is
-// near the soft limit, the runtime caps the collector's CPU time and stops slowing allocations, so garbage grows without bound.
-func paceAllocation(sizeBytes int) {
-	if sizeBytes >= minPacedBytes && isTabletProcess.Load() && readMetric("/memory/classes/heap/objects:bytes") > maxHeapBytes+getExtraBytes() {
-		runtime.GC()
-	}
-}
+// TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
+// binary's pages. Open does not set it, since it applies to the whole process; see LimitTabletMemory.
+const TabletMemoryLimitBytes = memorylimit.TabletMemoryLimitBytes
 
 // LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 42 MiB, and
 // TabletMemoryLimitBytes in a catch-up or while collections are frequent, plus 3 MiB for each dataset after the first. It has no effect if GOMEMLIMIT
 // is set, and ends when debug.SetMemoryLimit sets another limit.
-func LimitTabletMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		limiter := &memoryLimiter{limitBytes: lowMemoryLimitBytes, lastCollection: time.Now()}
-		isTabletProcess.Store(true)
-		limiter.applyLimit()
-		limiter.awaitCollection()
-	}
-}
-
-type memoryLimiter struct {
-	// limitBytes is one of the two limits, and appliedBytes includes the share of further datasets.
-	limitBytes, appliedBytes int64
-	lastCollection           time.Time
-	// burst is a leaky bucket of collections.
-	burst                     float64
-	receivedBytes, chunkCount uint64
-}
-
-// awaitCollection needs no timer, since wake-ups are most of an idle tablet's CPU time.
-func (l *memoryLimiter) awaitCollection() {
-	runtime.AddCleanup(new(*byte), (*memoryLimiter).handleCollection, l)
-}
-
-func (l *memoryLimiter) handleCollection() {
-	if readMemoryLimit() == l.appliedBytes {
-		receivedBytes, chunkCount := syncer.CountReceived()
-		if l.recordCollection(time.Now(), receivedBytes, chunkCount); l.limitBytes+getExtraBytes() != l.appliedBytes {
-			l.applyLimit()
-		}
-		l.awaitCollection()
-	} else {
-		isTabletProcess.Store(false)
-	}
-}
-
-func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes, chunkCount uint64) {
-	elapsed := now.Sub(l.lastCollection)
-	l.burst += 1 - float64(elapsed)/float64(collectionInterval)
-	isCatchingUp := chunkCount > l.chunkCount || float64(receivedBytes-l.receivedBytes) >= minCatchUpBytes*max(1, elapsed.Seconds())
-	l.lastCollection, l.receivedBytes, l.chunkCount = now, receivedBytes, chunkCount
-	if isCatchingUp || l.burst >= maxCollectionBurst {
-		l.burst, l.limitBytes = maxCollectionBurst, TabletMemoryLimitBytes
-	} else if l.burst <= 0 {
-		l.burst, l.limitBytes = 0, lowMemoryLimitBytes
-	}
-}
-
-func (l *memoryLimiter) applyLimit() {
-	l.appliedBytes = l.limitBytes + getExtraBytes()
-	debug.SetMemoryLimit(l.appliedBytes)
-	switch {
-	case os.Getenv("GOGC") != "":
-	case l.limitBytes == lowMemoryLimitBytes:
-		debug.SetGCPercent(lowGCPercent)
-	default:
-		debug.SetGCPercent(highGCPercent)
-	}
-}
-
-// readMemoryLimit does not stop the world, unlike debug.SetMemoryLimit(-1).
-func readMemoryLimit() int64 { return readMetric("/gc/gomemlimit:bytes") }
-
-func readMetric(name string) int64 {
-	samples := []metrics.Sample{{Name: name}}
-	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64())
-}
+func LimitTabletMemory() { memorylimit.LimitTabletMemory() }

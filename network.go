@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
@@ -30,24 +31,25 @@ func (n *Node) isUnlistedRelay(name string) bool {
 func (n *Node) hasSeeds() bool { return len(n.options.Peers) > 0 || n.name != DefaultDataset }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
-	run := n.getRun()
-	if err := n.useRun(run, func() error {
-		run.syncTasks.Add(1)
+	run := n.gate.GetRun()
+	if err := n.gate.UseRun(run, func() error {
+		run.SyncTasks.Add(1)
 		return nil
 	}); err != nil {
 		return err
 	}
-	defer run.syncTasks.Done()
-	ctx, cancel := run.deriveContext(ctx)
+	defer run.SyncTasks.Done()
+	ctx, cancel := run.DeriveContext(ctx)
 	defer cancel()
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
 	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, IsUnsolicited: !link.IsOutbound() && n.hasSeeds(), IsReadOnly: link.IsReadOnly()}
+	peer.IsLeavingReader = link.IsLeavingReader()
 	peer.IsSelfReadOnly = !n.isRelay() && !n.statements.Set.GetRights(n.describeSelf(), n.name).MayUpload()
 	if descriptor := n.statements.Set.GetDescriptor(n.name); descriptor != nil {
 		peer.Genesis = descriptor.GetGenesisID()
 	}
-	last, err := run.replica.Serve(ctx, peer, link)
+	last, err := run.Replica.Serve(ctx, peer, link)
 	if last.HasAnnounced {
 		status := describePeer(last, link)
 		status.DisconnectTime = time.Now().UTC()
@@ -84,18 +86,18 @@ func (n *Node) SetFaults(faults Faults) error {
 	withheld := make([]block.Hash, len(faults.Withhold))
 	for i, id := range faults.Withhold {
 		var err error
-		if withheld[i], err = parseBlockID(id); err != nil {
+		if withheld[i], err = api.ParseBlockID(id); err != nil {
 			return err
 		}
 	}
 	// A call that waits for the disk may keep useStore from returning, so the stall ends first.
 	fileutil.SetSyncStalled(n.options.DataDirectory, false)
-	return n.useStore(func() error {
+	return n.gate.UseStore(func() error {
 		fileutil.SetSyncStalled(n.options.DataDirectory, faults.StallFsync)
 		if faults.ServeState {
-			n.replica.SetLostBlocks(withheld)
+			n.gate.Replica.SetLostBlocks(withheld)
 		} else {
-			n.replica.SetFaults(withheld, faults.Stall)
+			n.gate.Replica.SetFaults(withheld, faults.Stall)
 		}
 		return nil
 	})

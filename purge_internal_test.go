@@ -8,39 +8,41 @@ import (
 
 // ApplyAt writes operations, which have no patches, with the clock at now.
 func (n *Node) ApplyAt(operations []Operation, now time.Time) error {
-	return n.store.Write(n.makeWrite(operations, now))
+	return n.gate.Store.Write(n.table.MakeWrite(operations, now))
 }
 
 // PurgeTombstones writes one block of purges, whatever the role of the node and the age of the tombstones.
 func (n *Node) PurgeTombstones() (err error) {
-	write := n.makeWrite(nil, time.Now())
-	if write.Operations, _, err = n.store.FindPurges(nil, n.store.View().End); err != nil || len(write.Operations) == 0 {
+	write := n.table.MakeWrite(nil, time.Now())
+	if write.Operations, _, err = n.gate.Store.FindPurges(nil, n.gate.Store.View().End); err != nil || len(write.Operations) == 0 {
 		return err
 	}
 	write.PurgeSigner = n.credentials
-	return n.store.Write(write)
+	return n.gate.Store.Write(write)
 }
 
 // CollectMarkers makes the markers of all merged purges void.
 func (n *Node) CollectMarkers() error {
-	prefix, err := n.store.ReadPrefix(n.store.View().End)
+	prefix, err := n.gate.Store.ReadPrefix(n.gate.Store.View().End)
 	if err != nil {
 		return err
 	}
-	return n.store.CollectMarkers(prefix)
+	return n.gate.Store.CollectMarkers(prefix)
 }
 
 // SuspendMaintenance keeps the node from pruning, collecting markers and installing state until resume is called.
-func (n *Node) SuspendMaintenance() (resume func()) { return n.getRun().replica.SuspendMaintenance() }
+func (n *Node) SuspendMaintenance() (resume func()) {
+	return n.gate.GetRun().Replica.SuspendMaintenance()
+}
 
 // PruneLog prunes all blocks.
 func (n *Node) PruneLog() error {
-	prefix, err := n.store.ReadPrefix(n.store.View().End)
-	err = errors.Join(err, n.store.Checkpoint())
+	prefix, err := n.gate.Store.ReadPrefix(n.gate.Store.View().End)
+	err = errors.Join(err, n.gate.Store.Checkpoint())
 	for more := true; more && err == nil; {
-		more, err = n.store.Prune(prefix)
+		more, err = n.gate.Store.Prune(prefix)
 	}
-	return errors.Join(err, n.store.Sync())
+	return errors.Join(err, n.gate.Store.Sync())
 }
 
 func TestPurgesNeedAPositiveRetentionOnARelay(t *testing.T) {

@@ -2,72 +2,70 @@ package dagkv
 
 import (
 	"context"
-	"fmt"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-const (
-	// A rebuild that fails, as on a full disk, resumes after a delay that doubles between these.
-	minResumeDelay, maxResumeDelay = time.Second, 30 * time.Second
-	peerPollInterval               = 250 * time.Millisecond
-)
+const peerPollInterval = 250 * time.Millisecond
 
-var errRebuilding = fmt.Errorf("%w: it is rebuilding its damaged index", ErrNotReady)
+// resumePolicy spaces the attempts of a rebuild that fails, as on a full disk.
+var resumePolicy = backoff.Policy{Min: time.Second, Max: 30 * time.Second}
 
 // runRebuilds retires the store whenever its index is damaged, until the node closes.
 func (n *Node) runRebuilds() {
 	for {
-		run := n.getRun()
-		if run.waitFor(context.Background(), run.store.IndexDamaged()) != nil || !n.waitUntilRebuildable(run) {
+		run := n.gate.GetRun()
+		if run.WaitFor(context.Background(), run.Store.IndexDamaged()) != nil || !n.waitUntilRebuildable(run) {
 			return
 		}
-		n.stopRun(run, errRebuilding)
-		for delay := minResumeDelay; ; delay = min(2*delay, maxResumeDelay) {
+		n.stopRun(run, instance.ErrRebuilding)
+		for delay := resumePolicy.Min; ; delay = resumePolicy.GetNextDelay(delay) {
 			err := n.rebuildIndex(run)
 			if err == nil {
 				break
 			}
-			if n.closing.Err() == nil {
+			if n.gate.Closing.Err() == nil {
 				n.logger.Error("the rebuild of the index failed and will be resumed", "error", err, "delay", delay)
 			}
 			if !n.sleep(delay) {
 				return
 			}
 		}
-		close(run.replaced)
+		close(run.Replaced)
 	}
 }
 
 // rebuildIndex starts the run that follows stopped.
-func (n *Node) rebuildIndex(stopped *replicaRun) error {
-	return stopped.store.Rebuild(n.closing, func(rebuilt *store.Store) error {
+func (n *Node) rebuildIndex(stopped *instance.Run) error {
+	return stopped.Store.Rebuild(n.gate.Closing, func(rebuilt *store.Store) error {
 		// The rebuilt log may be shorter than the watermark.
 		if _, err := n.checkWatermark(rebuilt); err != nil {
 			return err
 		}
-		if err := stopped.replica.TransferReadiness(rebuilt); err != nil {
+		if err := stopped.Replica.TransferReadiness(rebuilt); err != nil {
 			return err
 		}
-		counters := stopped.getCounters()
+		counters := getCounters(stopped)
 		counters.IndexRebuilds++
 		return n.startRun(rebuilt, counters)
 	})
 }
 
 // waitUntilRebuildable returns false if the node closes first. Meanwhile an offline tablet keeps serving the intact keys.
-func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
-	if !run.store.HasRoomToRebuild() {
+func (n *Node) waitUntilRebuildable(run *instance.Run) bool {
+	if !run.Store.HasRoomToRebuild() {
 		n.logger.Error("the rebuild of the index waits for disk space")
 	}
-	for !run.replica.CanRebuild() {
+	for !run.Replica.CanRebuild() {
 		select {
-		case <-run.running.Done():
+		case <-run.Running.Done():
 			return false
 		case <-time.After(peerPollInterval):
 		case peer := <-n.endedSessions: // The damage may end each session right after its first announcement.
-			if run.replica.CanRebuild(peer) {
+			if run.Replica.CanRebuild(peer) {
 				return true
 			}
 		}
@@ -79,7 +77,7 @@ func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
 func (n *Node) sleep(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
-	case <-n.closing.Done():
+	case <-n.gate.Closing.Done():
 	}
-	return n.closing.Err() == nil
+	return n.gate.Closing.Err() == nil
 }

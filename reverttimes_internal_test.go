@@ -22,7 +22,7 @@ func (n *Node) PutAsEarlierRelease(ctx context.Context, blockTime time.Time, isC
 		content.Origin, content.Dot.Writer = &block.Origin{HashPrefix: rand.Uint64(), Dot: dot}, block.NewWriter(time.Now(), rand.Uint64())
 	}
 	for _, key := range keys {
-		live, err := n.store.FindVersions([]byte(key))
+		live, err := n.gate.Store.FindVersions([]byte(key))
 		if err != nil {
 			return err
 		}
@@ -37,11 +37,11 @@ func (n *Node) PutAsEarlierRelease(ctx context.Context, blockTime time.Time, isC
 
 // MakeWinnerCarrier returns a function that merges a carrier of the present winner of key.
 func (n *Node) MakeWinnerCarrier(key string) (func(context.Context) error, error) {
-	live, err := n.store.FindVersions([]byte(key))
+	live, err := n.gate.Store.FindVersions([]byte(key))
 	if err != nil {
 		return nil, err
 	}
-	content, err := n.store.ReadContent([]byte(key), live[0])
+	content, err := n.gate.Store.ReadContent([]byte(key), live[0])
 	return func(ctx context.Context) error {
 		return n.importAboveHeads(ctx, &block.Block{
 			Dot: block.Dot{Writer: block.NewWriter(time.Now(), rand.Uint64()), Sequence: 1}, Time: live[0].Version.Time, Author: content.Author,
@@ -53,7 +53,7 @@ func (n *Node) MakeWinnerCarrier(key string) (func(context.Context) error, error
 func (n *Node) importAboveHeads(ctx context.Context, content *block.Block) error {
 	var heads []block.Hash
 	var parents []uint16
-	for index, head := range n.store.View().Heads {
+	for index, head := range n.gate.Store.View().Heads {
 		heads, parents = append(heads, head.Hash), append(parents, uint16(index))
 	}
 	canonical, err := new(block.Encoder).Encode(content, heads, parents)

@@ -30,7 +30,7 @@ func getRollbackCheckTimeout(total, announced byteCounts) time.Duration {
 }
 
 func (n *Node) waitForRollbackCheck(mesh *overlay.Mesh) {
-	replica := n.getRun().replica
+	replica := n.gate.GetRun().Replica
 	for start := time.Now(); replica.State() == syncer.StateReady && !replica.HasCheckedPeers(); {
 		// In this order, bytes that arrive meanwhile can only lengthen the timeout.
 		var announced, total byteCounts

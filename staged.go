@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/keyvalue"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -23,7 +24,7 @@ const (
 // block is lost for good. It works in every state of the node.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		release, err := n.readBudget.acquirePackReader()
+		release, err := n.gate.ReadBudget.AcquirePackReader()
 		if err != nil {
 			yield(Record{}, err)
 			return
@@ -92,7 +93,7 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 		var staged *pack.Pack
 		var first, last block.Version
 		packCursor := cursor
-		if err := s.node.useStore(func() (err error) {
+		if err := s.node.gate.UseStore(func() (err error) {
 			if err = ctx.Err(); err == nil {
 				staged, err = s.readPack(&cursor)
 			}
@@ -116,12 +117,12 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 // readPack returns the next pack and advances cursor, or returns nil at the end.
 func (s *stagedSorter) readPack(cursor *stagedCursor) (*pack.Pack, error) {
 	if !cursor.hasReadJournal {
-		if unmerged, err := s.node.store.ReadUnmergedWrites(&cursor.blockNumber); unmerged != nil || err != nil {
+		if unmerged, err := s.node.gate.Store.ReadUnmergedWrites(&cursor.blockNumber); unmerged != nil || err != nil {
 			return unmerged, err
 		}
 		*cursor = stagedCursor{hasReadJournal: true}
 	}
-	return s.node.store.ReadStaged(&cursor.packNumber)
+	return s.node.gate.Store.ReadStaged(&cursor.packNumber)
 }
 
 func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
@@ -132,7 +133,7 @@ func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
 // It omits those that a carrier has merged, since their import would overwrite later writes.
 func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version, err error) {
 	for i, hash := range source.Hashes() {
-		isUnknown, err := s.node.store.ListUnknownOperations(&source.Blocks[i], &hash)
+		isUnknown, err := s.node.gate.Store.ListUnknownOperations(&source.Blocks[i], &hash)
 		if err != nil {
 			return first, last, err
 		}
@@ -148,7 +149,7 @@ func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version, 
 				last = version
 			}
 			if s.overlapsWindow(version, version) {
-				value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
+				value := keyvalue.CopyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
 				write := stagedWrite{version, string(operation.Key), value, operation.Deleted}
 				s.window, s.windowBytes = append(s.window, write), s.windowBytes+write.getSize()
 			}

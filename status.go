@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/nodestatus"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -31,19 +33,19 @@ type departedPeer struct {
 
 // Status describes the node. It answers in every state, and reads nothing from disk.
 func (n *Node) Status() Status {
-	run := n.getRun()
+	run := n.gate.GetRun()
 	// In this order, a download that has ended shows its installation.
-	counters, sync := run.getCounters(), run.replica.Status(maxMissingDetails)
-	view := run.store.View()
+	counters, sync := getCounters(run), run.Replica.Status(maxMissingDetails)
+	view := run.Store.View()
 	digest := view.Digest()
 	status := Status{
-		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(run.replica.State().String()),
+		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(run.Replica.State().String()),
 		CertificateExpiryTime: n.CertificateExpiryTime().UTC(),
 		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.BlockCount, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.UnreplicatedCount, LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
-		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
+		DamagedBlocks:    run.Store.CountDamaged() + run.Store.CountDamagedLayers(), PrunedBlocks: view.CountUnstored(),
 		Format1Blocks:     view.CountDotless(),
 		HistoryIncomplete: view.CountUnstored() > 0,
 		SnapshotBytes:     sync.SnapshotBytes, SnapshotSuspended: sync.IsSnapshotSuspended, SnapshotInstalling: sync.IsInstallingSnapshot,
@@ -51,38 +53,39 @@ func (n *Node) Status() Status {
 		Peers:    n.describePeers(sync.Peers, view.BlockCount), Missing: []MissingBlock{},
 	}
 	if n.credentials.Role != identity.RoleRelay {
-		status.UnconfirmedBlocks = run.countUnconfirmedBlocks(&view.Replication)
+		status.UnconfirmedBlocks = countUnconfirmedBlocks(run, &view.Replication)
 	}
-	download, upload := run.replica.GetBacklogs(time.Now())
+	download, upload := run.Replica.GetBacklogs(time.Now())
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
 	status.AwaitedDevices, status.UnrecoveredBlocks = append([]string{}, sync.AwaitedDevices...), sync.BlocksBelowMark
+	status.AheadOfRelaysSince = sync.AheadOfRelaysSince.UTC()
 	status.Revoked = n.isRevoked(n.credentials.Name)
 	status.SyncMode, status.PacketsPerMinute = n.getDatasetSyncMode(), n.overlay.CountRecentPackets()
 	if mesh := n.mesh.Load(); mesh != nil {
 		status.Counters.BytesReceived, status.Counters.BytesSent = mesh.ByteCounts()
 	}
 	status.ReplicatedBlocks = view.BlockCount - min(view.BlockCount, view.End-view.Replication.ReplicatedEnd)
-	if errors.Is(context.Cause(run.running), errRebuilding) {
+	if errors.Is(context.Cause(run.Running), instance.ErrRebuilding) {
 		status.State = StateRecovering
 	}
-	status.DiskFull, status.DiskAvailableBytes = sync.IsDiskFull, run.store.GetSpace().AvailableBytes
+	status.DiskFull, status.DiskAvailableBytes = sync.IsDiskFull, run.Store.GetSpace().AvailableBytes
 	if status.DiskAvailableBytes == store.UnlimitedBytes {
 		status.DiskAvailableBytes = -1
 	}
-	forecast := run.replica.GetDiskForecast()
+	forecast := run.Replica.GetDiskForecast()
 	status.DiskDaysLeft, status.DiskFilling = forecast.DaysLeft, forecast.IsFilling
-	attachments := run.attachments.GetStatus()
+	attachments := run.Attachments.GetStatus()
 	status.UnreplicatedAttachmentBytes, status.PinnedAttachmentBytes = attachments.UnreplicatedBytes, attachments.PinnedBytes
 	status.DamagedAttachments, status.AttachmentsRefused = attachments.DamagedCount, attachments.IsDiskFull
-	status.ErasureOverdue = run.replica.IsErasureOverdue(time.Now()) || attachments.IsErasureOverdue
-	loss := run.store.GetLoss()
+	status.ErasureOverdue = run.Replica.IsErasureOverdue(time.Now()) || attachments.IsErasureOverdue
+	loss := run.Store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
-	status.IndexDamaged = run.store.HasDamagedIndex()
+	status.IndexDamaged = run.Store.HasDamagedIndex()
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())
 	}
-	if err := cmp.Or(run.store.WriteError(), run.store.GetMigrationError()); err != nil {
+	if err := cmp.Or(run.Store.WriteError(), run.Store.GetMigrationError()); err != nil {
 		status.StorageError = err.Error()
 	}
 	for _, missing := range sync.Missing {
@@ -95,11 +98,18 @@ func (n *Node) Status() Status {
 			Attempts: missing.Attempts, LastError: lastError, AnnouncedBy: missing.ReportedBy,
 		})
 	}
-	n.healthTimers.updateStatus(&status, sync.LacksRelayRoute, time.Now())
+	n.healthTimers.UpdateStatus(&status, sync.LacksRelayRoute, time.Now())
 	status.Health = DeriveHealth(status, time.Now())
-	if status.Health.Severity != SeverityError && !n.statements.Set.GetRights(n.describeSelf(), n.name).MayConnect() {
+	switch rights := n.statements.Set.GetRights(n.describeSelf(), n.name); {
+	case status.Health.Severity != SeverityError && !rights.MayConnect():
 		status.Health.Action = "This device has no grant for the dataset, and keeps it since it may have the only copy of writes. " +
 			"Grant it write access until it is current; it erases the dataset when that grant ends."
+	case rights.IsLeavingReader && status.Health.Code == HealthUploadOnly:
+		status.Health.Action = "This device is leaving the dataset, and keeps it until a relay has all its blocks. " +
+			"If that lasts, it may have the last copy of writes: grant it write access until it is current."
+	case rights.IsLeaving() && (status.Health.Code == HealthUploadOnly || status.Health.Code == HealthCurrent):
+		status.Health.Action = "This device is leaving the dataset, which waits until two relays have its writes, or the only one. " +
+			"If that lasts, start the dataset's other relays, or revoke those that are gone for good."
 	}
 	n.estimateCatchUp(&status, sync.SnapshotFraction, sync.BacklogBlockBytes)
 	return status
@@ -116,11 +126,11 @@ func (n *Node) describeFailedOpen(err error) Status {
 }
 
 // getCounters returns the counters of this run and the earlier ones, without the bytes.
-func (run *replicaRun) getCounters() Counters {
-	total, own := run.earlierCounters, run.replica.Counters()
+func getCounters(run *instance.Run) Counters {
+	total, own := run.EarlierCounters, run.Replica.Counters()
 	total.BlocksReceived += own.BlocksReceived
 	total.BlocksDuplicate += own.BlocksDuplicate
-	total.BlocksMerged += run.store.MergedCount()
+	total.BlocksMerged += run.Store.MergedCount()
 	total.WalksStarted += own.WalksStarted
 	total.SourceChanges += own.SourceChanges
 	total.SnapshotsInstalled += own.SnapshotsInstalled
@@ -150,7 +160,7 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) [
 		if hasDeparted {
 			peer.LagBlocks = mergedCount - min(mergedCount, departed.sharedCount)
 		}
-		peer.Name, peer.Address, peer.Direction = failure.Name, failure.Address, describeDirection(!failure.IsInbound)
+		peer.Name, peer.Address, peer.Direction = failure.Name, failure.Address, nodestatus.DescribeDirection(!failure.IsInbound)
 		peer.LastError, peer.Refusal = failure.Error.Error(), classifyRefusal(failure.Error)
 		peers = append(peers, peer)
 	}
@@ -162,7 +172,7 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) [
 
 func describePeer(session syncer.PeerStatus, link *overlay.Link) PeerStatus {
 	peer := PeerStatus{
-		Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: describeDirection(link.IsOutbound()),
+		Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: nodestatus.DescribeDirection(link.IsOutbound()),
 		RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
 		LagBlocks:             session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
 	}
@@ -190,11 +200,4 @@ func classifyRefusal(err error) Refusal {
 		return RefusalGrant
 	}
 	return ""
-}
-
-func describeDirection(isOutbound bool) string {
-	if isOutbound {
-		return "outbound"
-	}
-	return "inbound"
 }

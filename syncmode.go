@@ -8,20 +8,6 @@ import (
 	"github.com/norvane/dagkv/internal/overlay"
 )
 
-// SyncMode says which traffic a node allows. Local reads and writes work in every mode.
-type SyncMode string
-
-// The sync modes.
-const (
-	SyncFull SyncMode = "full"
-	// SyncMetered receives everything with less traffic: in pushes up to 5 s apart, and from one relay. A tablet's own writes leave at once.
-	SyncMetered SyncMode = "metered"
-	// SyncUploadOnly sends a tablet's writes and downloads no others, for an app in the background.
-	SyncUploadOnly SyncMode = "upload_only"
-	// SyncOff closes every socket of the peer protocol and of mDNS, and then sends no packet.
-	SyncOff SyncMode = "off"
-)
-
 func validateSyncMode(mode SyncMode, role identity.Role) error {
 	if mode != SyncFull && mode != SyncMetered && mode != SyncUploadOnly && mode != SyncOff {
 		return fmt.Errorf("%w: sync mode %.40q is not %q, %q, %q or %q", ErrInvalid, mode, SyncFull, SyncMetered, SyncUploadOnly, SyncOff)
@@ -41,7 +27,7 @@ func (n *Node) SetSyncMode(mode SyncMode) error {
 	if err := validateSyncMode(mode, n.credentials.Role); err != nil {
 		return err
 	}
-	if n.root.closing.Err() != nil {
+	if n.root.gate.Closing.Err() != nil {
 		return ErrClosed
 	}
 	n.nodeMutex.Lock()
@@ -66,7 +52,7 @@ func (n *Node) GetSyncMode() SyncMode {
 // replaces its connections at once, instead of waiting for their timeouts or for its next attempt.
 func (n *Node) NotifyNetworkChanged() {
 	for _, node := range n.listRunning() {
-		node.getRun().replica.ForgetNetwork()
+		node.gate.GetRun().Replica.ForgetNetwork()
 	}
 	n.overlay.Reconnect()
 }

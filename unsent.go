@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -16,35 +17,35 @@ const (
 )
 
 // countUnconfirmedBlocks returns how many local blocks no relay is known to have.
-func (run *replicaRun) countUnconfirmedBlocks(replication *store.Replication) uint64 {
+func countUnconfirmedBlocks(run *instance.Run, replication *store.Replication) uint64 {
 	count := replication.UnrelayedCount
-	if relayed := run.relayedDot.Load(); relayed != nil {
-		count = min(count, replication.LastNumber-min(replication.LastNumber, run.store.GetJournal().FindNumber(*relayed)))
+	if relayed := run.RelayedDot.Load(); relayed != nil {
+		count = min(count, replication.LastNumber-min(replication.LastNumber, run.Store.GetJournal().FindNumber(*relayed)))
 	}
 	return max(count, replication.UnreplicatedCount)
 }
 
 // trackRelayCopies sets run.relayedDot on a tablet that reaches its relay through other tablets, since only a connected relay confirms writes unasked.
-func (n *Node) trackRelayCopies(run *replicaRun) {
+func (n *Node) trackRelayCopies(run *instance.Run) {
 	for {
 		select {
 		case <-time.After(relayQueryInterval):
-		case <-run.running.Done():
+		case <-run.Running.Done():
 			return
 		}
-		view := run.store.View()
+		view := run.Store.View()
 		replication := &view.Replication
-		if run.countUnconfirmedBlocks(replication) == 0 {
-			_ = run.waitFor(run.running, view.Superseded()) // The next round ends with the run.
+		if countUnconfirmedBlocks(run, replication) == 0 {
+			_ = run.WaitFor(run.Running, view.Superseded()) // The next round ends with the run.
 			continue
 		}
-		if !run.replica.HasIndirectRelayRoute() {
+		if !run.Replica.HasIndirectRelayRoute() {
 			continue
 		}
 		last := replication.Last
-		ctx, cancel := context.WithTimeout(run.running, relayQueryTimeout)
-		cancelQuery := run.replica.AwaitBlock(last, func() {
-			run.relayedDot.Store(&last.Dot)
+		ctx, cancel := context.WithTimeout(run.Running, relayQueryTimeout)
+		cancelQuery := run.Replica.AwaitBlock(last, func() {
+			run.RelayedDot.Store(&last.Dot)
 			cancel()
 		})
 		<-ctx.Done()
@@ -56,12 +57,12 @@ func (n *Node) trackRelayCopies(run *replicaRun) {
 // CountUnreplicatedOperations returns how many puts, deletes and patches the blocks of Status.UnreplicatedBlocks have.
 // It reads a limited number of them. If isExact is false, it has counted each other one as a single operation.
 func (n *Node) CountUnreplicatedOperations(ctx context.Context) (operationCount uint64, isExact bool, err error) {
-	err = n.useStore(func() error {
-		view := n.store.View()
+	err = n.gate.UseStore(func() error {
+		view := n.gate.Store.View()
 		unreadCount, packCount := view.Replication.UnreplicatedCount, 0
 		for _, positions := range view.Replication.Unreplicated {
 			for position := max(positions.First, view.GetPrunedEnd()); position < positions.End && packCount < maxCountedPacks; packCount++ {
-				source, err := n.store.ReadPack(position, mergelog.DecodeKeys)
+				source, err := n.gate.Store.ReadPack(position, mergelog.DecodeKeys)
 				if err != nil {
 					return err
 				}

@@ -3,6 +3,10 @@ package dagkv
 import (
 	"context"
 	"errors"
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 const maxListedProblems = 100
@@ -47,22 +51,25 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 }
 
 func (n *Node) verifyReplica(ctx context.Context) (report VerifyReport, err error) {
-	release, err := n.readBudget.acquirePackReader()
+	release, err := n.gate.ReadBudget.AcquirePackReader()
 	if err != nil {
 		return report, err
 	}
 	defer release()
-	err = n.useStore(func() error {
-		ctx, cancel := n.deriveContext(ctx)
+	err = n.gate.UseStore(func() error {
+		ctx, cancel := n.gate.DeriveContext(ctx)
 		defer cancel()
-		result, err := n.store.Verify(ctx)
+		result, err := n.gate.Store.Verify(ctx)
+		if errors.Is(err, store.ErrVerificationOutdated) {
+			return fmt.Errorf("%w: %w", ErrBusy, err)
+		}
 		var attachmentCount uint64
 		if err == nil {
-			attachmentCount, err = n.attachments.Verify(ctx, result.AddProblem)
+			attachmentCount, err = n.gate.Attachments.Verify(ctx, result.AddProblem)
 		}
 		// The rebuild that the damage starts ends the verification, which has then found its problem.
-		if errors.Is(err, errRebuilding) {
-			result.AddProblem(n.store.WriteError())
+		if errors.Is(err, instance.ErrRebuilding) {
+			result.AddProblem(n.gate.Store.WriteError())
 			err = nil
 		}
 		report = VerifyReport{

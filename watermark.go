@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/watermark"
 )
 
 const (
-	// watermarkInterval is the least time between two watermarks of a running node, each of which costs two fsyncs.
+	// watermarkInterval is the least time between two fsyncs of the watermark.
 	watermarkInterval = 2 * time.Second
 	// identitySetting is what format 1 has in place of a watermark: the identity of fileutil.IdentityFileName, and the device's name.
 	identitySetting = "identity"
@@ -56,24 +57,25 @@ func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err erro
 		// A new identity keeps a rollback to the files of format 1 from matching again.
 		_ = fileutil.WriteFile(fileutil.Disk, identityPath, nil)
 	}
+	replicaStore.SetPublishHook(n.watermark.Advance)
 	return isStale, nil
 }
 
-// trackWatermark records the length of the durable log until run ends. It has no timer while that length stays the same.
-func (n *Node) trackWatermark(run *replicaRun) {
+// trackWatermark syncs the watermark until run ends. It has no timer while the view stays the same.
+func (n *Node) trackWatermark(run *instance.Run) {
 	for isFailing := false; ; {
-		view := run.store.View()
-		err := n.watermark.Record(view.End)
+		view := run.Store.View()
+		err := n.watermark.Sync()
 		if err != nil && !isFailing {
 			n.logger.Warn("a rollback to this state cannot be detected without a peer until the disk recovers", "error", err)
 		}
 		isFailing = err != nil
 		select {
-		case <-run.running.Done():
+		case <-run.Running.Done():
 			return
 		case <-time.After(watermarkInterval):
 		}
-		if !isFailing && run.waitFor(n.closing, view.Superseded()) != nil {
+		if !isFailing && run.WaitFor(n.gate.Closing, view.Superseded()) != nil {
 			return
 		}
 	}

@@ -86,8 +86,41 @@ func TestRollbackInPlaceIsDetectedOffline(t *testing.T) {
 	}
 }
 
-// A crash within watermarkInterval of a write leaves the earlier watermark, which a restore in place keeps. The directory then equals
-// that of a crash before the write, so only a peer can detect the restore. The test moves the watermark aside during the write instead.
+// restoreChangedEntries makes directory equal image, and leaves the entries that both have, as rsync --delete does.
+func restoreChangedEntries(t *testing.T, image, directory string) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		if _, err := os.Stat(filepath.Join(image, filepath.Base(path))); err != nil {
+			requireNoError(t, os.RemoveAll(path))
+		}
+	}
+	requireNoError(t, overwriteFiles(image, directory))
+}
+
+// Close does not reach the watermark, which is moved aside as soon as the last write returns, so it is as after a kill.
+func TestCopyFromJustBeforeAKillIsDetectedOffline(t *testing.T) {
+	// Two anchors take turns, so an even number of writes ends with the first one.
+	for writeCount := 1; writeCount <= 2; writeCount++ {
+		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+			fleet, _, directory := newOfflineTablet(t)
+			image, watermarkPath, keptPath := t.TempDir(), filepath.Join(directory, watermark.DirectoryName), directory+"-watermark"
+			requireNoError(t, os.CopyFS(image, os.DirFS(directory)))
+			tablet := fleet.open("tablet", identity.RoleTablet)
+			for range writeCount {
+				putValue(t, tablet, "own", "new")
+			}
+			requireNoError(t, errors.Join(os.Rename(watermarkPath, keptPath), tablet.Close(), os.RemoveAll(directory),
+				os.CopyFS(directory, os.DirFS(image)), os.RemoveAll(watermarkPath), os.Rename(keptPath, watermarkPath)))
+			restoreChangedEntries(t, filepath.Join(image, watermark.DirectoryName), watermarkPath)
+			requireRecovering(t, fleet.open("tablet", identity.RoleTablet))
+		})
+	}
+}
+
+// A power loss within watermarkInterval of a write leaves the earlier watermark, which a restore in place keeps. The directory then equals
+// that of a power loss before the write, so only a peer can detect the restore. The test moves the watermark aside during the write instead.
 func TestCopyAfterTheLastWatermarkIsDetectedByAPeer(t *testing.T) {
 	fleet, relay, directory := newOfflineTablet(t)
 	image, watermarkPath, keptPath := t.TempDir(), filepath.Join(directory, watermark.DirectoryName), directory+"-watermark"

@@ -118,8 +118,11 @@ func (d *dataset) seed(ctx context.Context, spec history.Spec) (summary history.
 	return d.seedDirectory(ctx, dataDirectory, spec)
 }
 
-// seedDirectory writes the history into a result of initialize, in the data format of the build's checkout.
-func (d *dataset) seedDirectory(ctx context.Context, dataDirectory string, spec history.Spec) (summary history.Summary, err error) {
+// runSeedCommand runs "bench seed" of the build's checkout. That of the current one needs no Go toolchain.
+func (b *build) runSeedCommand(ctx context.Context, dataDirectory string, spec history.Spec) (summary history.Summary, err error) {
+	if b.checkout == currentCheckout {
+		return history.Seed(ctx, dataDirectory, spec)
+	}
 	arguments := []string{
 		"run", ".", "seed", "--data", dataDirectory,
 		"--shape", string(spec.Shape), "--writes", fmt.Sprint(spec.WriteCount), "--keys", fmt.Sprint(spec.KeyCount), "--seed", fmt.Sprint(spec.Seed),
@@ -128,10 +131,16 @@ func (d *dataset) seedDirectory(ctx context.Context, dataDirectory string, spec 
 	if spec.Workload != history.Rewrites {
 		arguments = append(arguments, "--workload", string(spec.Workload))
 	}
-	output, err := runGo(ctx, filepath.Join(d.build.checkout, "bench"), arguments...)
+	output, err := runGo(ctx, filepath.Join(b.checkout, "bench"), arguments...)
 	if err == nil {
 		err = json.Unmarshal(output, &summary)
 	}
+	return summary, err
+}
+
+// seedDirectory writes the history into a result of initialize, in the data format of the build's checkout.
+func (d *dataset) seedDirectory(ctx context.Context, dataDirectory string, spec history.Spec) (history.Summary, error) {
+	summary, err := d.build.runSeedCommand(ctx, dataDirectory, spec)
 	if err != nil {
 		return summary, err
 	}

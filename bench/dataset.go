@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -112,7 +113,7 @@ func loadCached[Summary any](env *environment, name string, spec history.Spec, f
 	}
 	directory := filepath.Join(env.cacheDirectory, fmt.Sprintf("%s-%s-%s-%d-%d-%d", name, formatWorkload(spec.Workload), spec.Shape, spec.WriteCount, spec.KeyCount, spec.Seed))
 	manifestFile := filepath.Join(directory, "manifest.json")
-	if data, err := os.ReadFile(manifestFile); err == nil && json.Unmarshal(data, &manifest) == nil && manifest.Fingerprint == fingerprint {
+	if data, err := os.ReadFile(manifestFile); err == nil && json.Unmarshal(data, &manifest) == nil && strings.HasSuffix(manifest.Fingerprint, fingerprint) {
 		return directory, manifest.Summary, nil
 	}
 	env.logf("creating %s", directory)

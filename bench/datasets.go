@@ -1,11 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -28,6 +29,8 @@ const (
 	depotOrderCount      = 33_278
 	depotWriteInterval   = 240 * time.Millisecond
 	depotImportBatchSize = 1000
+	// maxOfficeStartDuration is how long the live writes last besides their measurement.
+	maxOfficeStartDuration = 4 * time.Minute
 )
 
 // company is a relay in this process that has depots, and a device that holds all of them in a process of its own.
@@ -37,6 +40,9 @@ type company struct {
 	relay     *dagkv.Node
 	depots    []*dagkv.Node
 	job       datasetJob
+	// laterWrites continue each depot's workload after fillDepots, which generates countLaterWrites of them unless that is nil.
+	laterWrites      [][]dagkv.Operation
+	countLaterWrites func(depotIndex int) int
 }
 
 func (c *company) enroll(name string, role identity.Role) (options dagkv.Options, err error) {
@@ -50,13 +56,14 @@ func (c *company) enroll(name string, role identity.Role) (options dagkv.Options
 }
 
 // startCompany also grants a depot to each of tabletCount devices that never start.
-func startCompany(ctx context.Context, env *environment, role identity.Role, depotCount, tabletCount int, path link) (_ *company, err error) {
+func startCompany(ctx context.Context, env *environment, role identity.Role, depotCount, tabletCount int, path link, relayDirectory string) (_ *company, err error) {
 	c := &company{env: env, directory: filepath.Join(env.workDirectory, "fleet")}
 	if err := identity.InitFleet(c.directory); err != nil {
 		return nil, err
 	}
 	options, relayError := c.enroll("relay", identity.RoleRelay)
 	device, deviceError := c.enroll("device", role)
+	options.DataDirectory = filepath.Join(relayDirectory, "relay")
 	if err := errors.Join(relayError, deviceError, dagkv.Init(options.DataDirectory, options.CredentialsFile)); err != nil {
 		return nil, err
 	}
@@ -124,30 +131,47 @@ func (c *company) createDepots(depotCount, tabletCount int) error {
 	return nil
 }
 
-// fillDepots gives each depot the writes from first up to end of its own Orders workload, and records the resulting states in the job.
+// fillDepots gives each depot the writes from first up to end of its own Orders workload.
 func (c *company) fillDepots(ctx context.Context, initialCount, first, end, batchSize int) error {
-	c.job.Expected = make([]expectedDataset, len(c.depots))
+	c.laterWrites = make([][]dagkv.Operation, len(c.depots))
+	return c.visitDepots(ctx, func(ctx context.Context, index int, depot *dagkv.Node) error {
+		laterCount := 0
+		if c.countLaterWrites != nil {
+			laterCount = c.countLaterWrites(index)
+		}
+		_, err := depot.Import(ctx, func(yield func(dagkv.Operation, error) bool) {
+			number := 0
+			for write := range workload.GenerateOrders(uint64(index), end+laterCount, initialCount) {
+				operation := dagkv.Operation{Key: write.Key, Value: write.Value, Delete: write.IsDelete, Overwrite: true}
+				if number++; number > end {
+					c.laterWrites[index] = append(c.laterWrites[index], operation)
+				} else if number > first && !yield(operation, nil) {
+					return
+				}
+			}
+		}, batchSize)
+		return err
+	})
+}
+
+// recordExpected enters each depot's block count in the job, and with includesState also its state.
+func (c *company) recordExpected(ctx context.Context, includesState bool) error {
+	c.job.Expected, c.job.ChecksState = make([]expectedDataset, len(c.depots)), includesState
+	return c.visitDepots(ctx, func(ctx context.Context, index int, depot *dagkv.Node) (err error) {
+		if c.job.Expected[index] = (expectedDataset{Name: depot.DatasetName(), BlockCount: depot.Status().MergedBlocks}); includesState {
+			c.job.Expected[index].State, err = digestDataset(ctx, depot)
+		}
+		return err
+	})
+}
+
+func (c *company) visitDepots(ctx context.Context, visit func(ctx context.Context, index int, depot *dagkv.Node) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(statement.MaxGrantedDatasets)
 	for index, depot := range c.depots {
-		group.Go(func() error {
-			_, err := depot.Import(ctx, selectOperations(workload.GenerateOrders(uint64(index), end, initialCount), first), batchSize)
-			state, digestError := digestDataset(ctx, depot)
-			c.job.Expected[index] = expectedDataset{depot.DatasetName(), depot.Status().MergedBlocks, state}
-			return errors.Join(err, digestError)
-		})
+		group.Go(func() error { return visit(ctx, index, depot) })
 	}
 	return group.Wait()
-}
-
-func selectOperations(writes iter.Seq[workload.Write], skipCount int) iter.Seq2[dagkv.Operation, error] {
-	return func(yield func(dagkv.Operation, error) bool) {
-		for write := range writes {
-			if skipCount--; skipCount < 0 && !yield(dagkv.Operation{Key: write.Key, Value: write.Value, Delete: write.IsDelete, Overwrite: true}, nil) {
-				return
-			}
-		}
-	}
 }
 
 // runDevice prints title and the device's figures.
@@ -181,16 +205,16 @@ func newDatasetsCommand() *cobra.Command {
 	var idleDuration time.Duration
 	command := newBenchmarkCommand("datasets", "Measure a tablet that holds several depots", func(ctx context.Context, env *environment) (err error) {
 		path := link{settings: linkproxy.Settings{Delay: 50 * time.Millisecond, BitsPerSecond: 20e6}}
-		c, err := startCompany(ctx, env, identity.RoleTablet, depotCount, 0, path)
+		c, err := startCompany(ctx, env, identity.RoleTablet, depotCount, 0, path, env.workDirectory)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, c.relay.Close()) }()
 		c.job.IdleDuration = idleDuration
-		if err := errors.Join(c.fillDepots(ctx, depotOrderCount, 0, depotOrderCount, 1), c.runDevice(ctx, "A new tablet")); err != nil {
+		if err := errors.Join(c.fillDepots(ctx, depotOrderCount, 0, depotOrderCount, 1), c.recordExpected(ctx, true), c.runDevice(ctx, "A new tablet")); err != nil {
 			return err
 		}
-		return errors.Join(c.fillDepots(ctx, depotOrderCount, depotOrderCount, depotOrderCount+awayCount, 1), c.runDevice(ctx, "After an absence"))
+		return errors.Join(c.fillDepots(ctx, depotOrderCount, depotOrderCount, depotOrderCount+awayCount, 1), c.recordExpected(ctx, true), c.runDevice(ctx, "After an absence"))
 	})
 	command.Flags().IntVar(&depotCount, "datasets", statement.MaxGrantedDatasets, "number of depots")
 	command.Flags().IntVar(&awayCount, "writes", int(12*time.Hour/depotWriteInterval), "writes in each depot during the absence")
@@ -201,44 +225,64 @@ func newDatasetsCommand() *cobra.Command {
 func newOfficeCommand() *cobra.Command {
 	var depotCount, orderCount, tabletCount int
 	var duration time.Duration
+	var sourceDirectory string
 	command := newBenchmarkCommand("office", "Measure a head-office relay that holds every depot", func(ctx context.Context, env *environment) (err error) {
-		c, err := startCompany(ctx, env, identity.RoleRelay, depotCount, tabletCount, link{})
+		relayDirectory, err := os.MkdirTemp(cmp.Or(sourceDirectory, env.workDirectory), "dagkv-depots-")
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(relayDirectory)) }()
+		c, err := startCompany(ctx, env, identity.RoleRelay, depotCount, tabletCount, link{}, relayDirectory)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, c.relay.Close()) }()
 		c.job.IdleDuration = duration / 2
-		if err := errors.Join(c.fillDepots(ctx, orderCount, 0, orderCount, depotImportBatchSize), c.runDevice(ctx, "A new relay")); err != nil {
+		c.countLaterWrites = func(index int) int { return int((duration + maxOfficeStartDuration) / getMeanWriteInterval(index)) }
+		if err := errors.Join(c.fillDepots(ctx, orderCount, 0, orderCount, depotImportBatchSize), c.recordExpected(ctx, false), c.runDevice(ctx, "A new relay")); err != nil {
 			return err
 		}
 		loadContext, stopLoad := context.WithCancel(ctx)
 		var group errgroup.Group
 		for index, depot := range c.depots {
-			group.Go(func() error { return writeLive(loadContext, depot, index, len(c.depots)) })
+			group.Go(func() error { return writeLive(loadContext, depot, index, c.laterWrites[index]) })
 		}
 		c.job.IdleDuration, c.job.LiveDuration = 0, duration
 		err = c.runDevice(ctx, "After a restart, with live writes")
 		stopLoad()
-		return errors.Join(err, group.Wait())
+		if err := errors.Join(err, group.Wait()); err != nil {
+			return err
+		}
+		c.job.LiveDuration = 0
+		return errors.Join(c.recordExpected(ctx, true), c.runDevice(ctx, "After a restart, with a check of every state"))
 	})
 	command.Flags().IntVar(&depotCount, "datasets", 600, "number of depots")
 	command.Flags().IntVar(&orderCount, "orders", 1000, "initial orders in each depot")
 	command.Flags().IntVar(&tabletCount, "grants", 30_000, "grants of other devices")
 	command.Flags().DurationVar(&duration, "duration", time.Minute, "duration of the live measurement")
+	command.Flags().StringVar(&sourceDirectory, "source-directory", "", "directory for the depots' relay, such as a tmpfs, since real ones do not share the disk of the head office (default: --cache)")
 	return command
 }
 
-// writeLive writes at a depot's rate until ctx ends. Each key has the time of its write.
-func writeLive(ctx context.Context, depot *dagkv.Node, index, depotCount int) error {
-	time.Sleep(depotWriteInterval * time.Duration(index) / time.Duration(depotCount))
-	generator := workload.NewGenerator(uint64(index), depotOrderCount)
-	generator.EditOrders(0)
-	for ticks := time.Tick(depotWriteInterval); ; <-ticks {
-		_, value := generator.GenerateWrite()
-		if _, err := depot.Put(ctx, livePrefix+strconv.FormatInt(time.Now().UnixNano(), 10), value); ctx.Err() != nil {
+// getMeanWriteInterval gives a tenth of the depots half of the writes.
+func getMeanWriteInterval(depotIndex int) time.Duration {
+	if depotIndex%10 == 0 {
+		return depotWriteInterval / 5
+	}
+	return depotWriteInterval * 9 / 5
+}
+
+// writeLive applies operations at random intervals until ctx ends.
+func writeLive(ctx context.Context, depot *dagkv.Node, index int, operations []dagkv.Operation) error {
+	random, dueTime := rand.New(rand.NewPCG(1, uint64(index))), time.Now()
+	for _, operation := range operations {
+		dueTime = dueTime.Add(time.Duration(random.ExpFloat64() * float64(getMeanWriteInterval(index))))
+		time.Sleep(time.Until(dueTime))
+		if _, err := depot.Apply(ctx, []dagkv.Operation{operation}); ctx.Err() != nil {
 			return nil //nolint:nilerr // That is the end of the load.
 		} else if err != nil {
 			return err
 		}
 	}
+	return fmt.Errorf("%s has used its %d live writes before the end of the measurement", depot.DatasetName(), len(operations))
 }

@@ -9,32 +9,26 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
-const (
-	datasetWorkerCommand = "dataset-worker"
-	livePrefix           = "live/"
-)
+const datasetWorkerCommand = "dataset-worker"
 
 // datasetJob is one run of the device of a company.
 type datasetJob struct {
 	DataDirectory, CredentialsFile, Seed string
-	IsTablet                             bool
+	IsTablet, ChecksState                bool
 	Expected                             []expectedDataset
 	IdleDuration, LiveDuration           time.Duration
 }
 
-// expectedDataset is a depot before any live write.
+// expectedDataset is what the device must reach. State is set only with ChecksState.
 type expectedDataset struct {
 	Name       string
 	BlockCount uint64
@@ -46,9 +40,7 @@ func digestDataset(ctx context.Context, node *dagkv.Node) (state workload.StateD
 		if err != nil {
 			return state, err
 		}
-		if !strings.HasPrefix(record.Key, livePrefix) {
-			state.AddHash(workload.HashRecord(record.Key, record.Value))
-		}
+		state.AddHash(workload.HashRecord(record.Key, record.Value))
 	}
 	return state, nil
 }
@@ -104,9 +96,12 @@ func (j *datasetJob) measure(ctx context.Context, output io.Writer, node *dagkv.
 		}
 	}
 	if j.LiveDuration > 0 {
-		if err := measureOwnUsage(output, "live", func() error { return measureFeeds(ctx, output, depots, j.LiveDuration) }); err != nil {
+		if err := measureOwnUsage(output, "live", func() error { return measureFeed(ctx, output, node, len(depots), j.LiveDuration) }); err != nil {
 			return err
 		}
+	}
+	if !j.ChecksState {
+		return nil
 	}
 	for index, expected := range j.Expected {
 		if state, err := digestDataset(ctx, depots[index]); err != nil || state != expected.State {
@@ -138,38 +133,31 @@ func measureOwnUsage(output io.Writer, label string, work func() error) error {
 	return errors.Join(statusError, err)
 }
 
-// measureFeeds follows every depot, and prints the time from the call of Put on the other relay to the event.
-func measureFeeds(ctx context.Context, output io.Writer, depots []*dagkv.Node, duration time.Duration) error {
+// measureFeed follows the feed of all datasets, and prints the time from the start of each write on the other relay to its line.
+func measureFeed(ctx context.Context, output io.Writer, node *dagkv.Node, depotCount int, duration time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	var group errgroup.Group
-	lags := make([][]time.Duration, len(depots))
-	for index, depot := range depots {
-		group.Go(func() error {
-			events, err := depot.Watch(ctx, dagkv.WatchOptions{Prefix: livePrefix})
-			if err != nil {
-				return err
-			}
-			for event, err := range events {
-				if ctx.Err() != nil {
-					break
-				}
-				nanoseconds, parseError := strconv.ParseInt(strings.TrimPrefix(event.Key, livePrefix), 10, 64)
-				if err := errors.Join(err, parseError); err != nil {
-					return err
-				}
-				lags[index] = append(lags[index], time.Since(time.Unix(0, nanoseconds)))
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	changes, err := node.Changes(ctx, dagkv.ChangeOptions{Datasets: []string{dagkv.AllDatasets}, Since: dagkv.CursorNow, Follow: true})
+	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(lags, func(depotLags []time.Duration) bool { return len(depotLags) == 0 }) {
-		return errors.New("a depot has received no write")
+	var lags []time.Duration
+	hasWrites := map[string]bool{}
+	for change, err := range changes {
+		if ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return err
+		}
+		if change.Block != "" {
+			lags, hasWrites[change.Dataset] = append(lags, time.Since(change.Time)), true
+		}
 	}
-	all := slices.Sorted(slices.Values(slices.Concat(lags...)))
-	printFigure(output, "lag of the watches", "p50 %.2f s, p99 %.2f s, %.0f writes/s", all[len(all)/2].Seconds(), all[len(all)*99/100].Seconds(), float64(len(all))/duration.Seconds())
+	if len(hasWrites) < depotCount {
+		return fmt.Errorf("the feed has the writes of %d of %d depots", len(hasWrites), depotCount)
+	}
+	slices.Sort(lags)
+	printFigure(output, "lag of the feed", "p50 %.2f s, p99 %.2f s, maximum %.2f s, %.0f writes/s",
+		lags[len(lags)/2].Seconds(), lags[len(lags)*99/100].Seconds(), lags[len(lags)-1].Seconds(), float64(len(lags))/duration.Seconds())
 	return nil
 }

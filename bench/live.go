@@ -135,10 +135,19 @@ func (b *liveBenchmark) measure(ctx context.Context, build *build, settings pack
 			return err
 		}
 	}
+	relayTimeBefore, err := f.readRelayCPUTime()
+	if err != nil {
+		return err
+	}
 	start := time.Now()
 	writeCount, err := f.writeFor(ctx, random, b.rate, b.duration)
 	seconds, writes := time.Since(start).Seconds(), float64(max(1, writeCount))
 	fmt.Fprintf(build.env.output, "\nlive, %s, %d writes in %.0f s\n", build.name, writeCount, seconds)
+	relayTime, readError := f.readRelayCPUTime()
+	if err = errors.Join(err, readError); err != nil {
+		return err
+	}
+	printFigure(build.env.output, "both relays", "CPU %.0f us per write", float64((relayTime-relayTimeBefore).Microseconds())/writes)
 	for index, t := range f.tablets {
 		after, readError := t.readCost()
 		if err = errors.Join(err, readError); err != nil {
@@ -190,7 +199,11 @@ func (b *liveBenchmark) startFleet(ctx context.Context, d *dataset, f *liveFleet
 	addresses = append(addresses, second.Config.ListenAddress)
 	for index, mode := range slices.Repeat(b.modes, 2) {
 		t := &liveTablet{label: mode + ", reader"}
-		config := nodeprocess.Config{ExtraArguments: []string{"--sync-mode", mode}, Limits: nodeprocess.Limits{CPUs: env.receiverCPUs, MemoryBytes: env.memoryLimitBytes}}
+		config := nodeprocess.Config{Limits: nodeprocess.Limits{CPUs: env.receiverCPUs, MemoryBytes: env.memoryLimitBytes}}
+		// The earlier releases have only the default mode, and no such flag.
+		if mode != "full" {
+			config.ExtraArguments = []string{"--sync-mode", mode}
+		}
 		if t.path, err = newPacketPath(settings, false); err != nil {
 			return err
 		}
@@ -287,6 +300,12 @@ func (f *liveFleet) watchVisibility(ctx context.Context, t *liveTablet, start ti
 		}
 	}()
 	return nil
+}
+
+func (f *liveFleet) readRelayCPUTime() (time.Duration, error) {
+	first, firstError := f.nodes[0].readUsage()
+	second, secondError := f.nodes[1].readUsage()
+	return first.CPUTime + second.CPUTime, errors.Join(firstError, secondError)
 }
 
 func (t *liveTablet) readCost() (liveCost, error) {

@@ -24,6 +24,6 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "bench", Short: "Benchmarks of dagkv", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newResumeCommand(), newCompareCommand(), newLocalCommand(), newLocalWorkerCommand(), newFanoutCommand(), newLinksCommand(), newSeedCommand(), newPlotCommand(), newSnapshotCommand(), newOrdersCommand(),
-		newAgingCommand(), newLiveCommand(), newDatasetsCommand(), newOfficeCommand(), newDatasetWorkerCommand())
+		newFleetCommand(), newFleetReportCommand(), newAgingCommand(), newLiveCommand(), newDatasetsCommand(), newOfficeCommand(), newDatasetWorkerCommand())
 	return root
 }

@@ -116,8 +116,12 @@ func (n *node) stop() error {
 	return errors.Join(n.Stop(), os.RemoveAll(n.Config.DataDirectory))
 }
 
-func (n *node) digestRecords(ctx context.Context) (state workload.StateDigest, err error) {
-	for record, err := range n.client.Scan(ctx, dagkv.ScanOptions{Prefix: workload.KeyPrefix}) {
+func (n *node) digestRecords(ctx context.Context) (workload.StateDigest, error) {
+	return n.digestPrefix(ctx, workload.KeyPrefix)
+}
+
+func (n *node) digestPrefix(ctx context.Context, prefix string) (state workload.StateDigest, err error) {
+	for record, err := range n.client.Scan(ctx, dagkv.ScanOptions{Prefix: prefix}) {
 		if err != nil {
 			return state, errors.Join(err, n.CheckRunning())
 		}

@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +21,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/car"
 	"github.com/norvane/dagkv/internal/history"
+	"github.com/norvane/dagkv/internal/layer"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
@@ -29,6 +33,9 @@ const (
 	futureWriteCount = 20 * 60 * peakWritesPerSecond
 	// preparationBatchBlocks stays below the backlog for which a relay sends a snapshot.
 	preparationBatchBlocks = 5000
+
+	// layerDirectoryName is the subdirectory in which a relay keeps its layers.
+	layerDirectoryName = "cuts"
 
 	recentFileName, futureFileName = "recent.car.zst", "future.car.zst"
 )
@@ -80,30 +87,35 @@ func (h *ordersHistory) load(ctx context.Context, oldest *build) (err error) {
 				return err
 			})
 		}
-		group.Go(func() error {
-			return h.writeBlockFiles(directory, empty, filepath.Join(oldest.env.workDirectory, "genesis"))
-		})
+		h.directory = directory
+		group.Go(func() error { return h.writeBlockFiles(oldest.env) })
 		return none, group.Wait()
 	})
 	return err
 }
 
-// writeBlockFiles reads the genesis block from a copy of the empty directory, since opening that may raise its format.
-func (h *ordersHistory) writeBlockFiles(directory, empty, scratch string) (err error) {
-	if err := nodeprocess.CloneDirectory(empty, scratch, false); err != nil {
-		return err
+// readGenesis opens a copy of the empty directory, since opening that may raise its format.
+func (h *ordersHistory) readGenesis(env *environment) (genesis block.Link, err error) {
+	scratch := filepath.Join(env.workDirectory, "genesis")
+	if err := errors.Join(os.RemoveAll(scratch), nodeprocess.CloneDirectory(filepath.Join(h.directory, "data"), scratch, false)); err != nil {
+		return genesis, err
 	}
 	source, err := store.Open(store.Options{Directory: scratch})
 	if err != nil {
-		return err
+		return genesis, err
 	}
-	genesis, err := source.ReadLink(0)
-	if err = errors.Join(err, source.Close()); err != nil {
+	genesis, err = source.ReadLink(0)
+	return genesis, errors.Join(err, source.Close())
+}
+
+func (h *ordersHistory) writeBlockFiles(env *environment) (err error) {
+	genesis, err := h.readGenesis(env)
+	if err != nil {
 		return err
 	}
 	var outputs [2]*zstd.Encoder
 	for i, name := range []string{recentFileName, futureFileName} {
-		file, createError := os.Create(filepath.Join(directory, name))
+		file, createError := os.Create(filepath.Join(h.directory, name))
 		if createError != nil {
 			return createError
 		}
@@ -162,27 +174,34 @@ func (h *ordersHistory) prepareFleet(ctx context.Context, b *build, reuses bool)
 	if err != nil {
 		return nil, err
 	}
-	if reuses {
-		binary = nil
-	}
 	f = &ordersFleet{dataset: &dataset{build: b, directory: h.directory}, history: h}
-	name, fingerprint := fmt.Sprintf("fleet-%.4x", sha256.Sum256([]byte(b.name))), fmt.Sprintf("%x %v", sha256.Sum256(binary), h.missedCounts)
+	name, fingerprint := fmt.Sprintf("fleet-%.4x", sha256.Sum256([]byte(b.name))), fmt.Sprintf(" %v", h.missedCounts)
+	if !reuses {
+		fingerprint = fmt.Sprintf("%x%s", sha256.Sum256(binary), fingerprint) // A later run that reuses matches only the end.
+	}
 	f.prepared, _, err = loadCached(b.env, name, h.spec, fingerprint, func(directory string) (struct{}, error) {
 		f.prepared = directory
-		var group errgroup.Group
-		for _, count := range h.listSeededCounts() {
-			group.Go(func() error { return f.prepareFrom(ctx, count) })
+		counts := h.listSeededCounts()
+		for index, count := range counts {
+			if err := f.prepareFrom(ctx, count, counts[min(index+1, len(counts)-1)]); err != nil {
+				return struct{}{}, err
+			}
 		}
-		return struct{}{}, group.Wait()
+		return struct{}{}, nil
 	})
 	return f, err
 }
 
 // prepareFrom starts a relay on one seeded directory, and lets an empty tablet catch up. On the last one, the recent writes follow.
-func (f *ordersFleet) prepareFrom(ctx context.Context, seededCount int) (err error) {
+// On another one, a relay that builds layers gets the writes up to nextCount, and passes its layers on to the next relay.
+func (f *ordersFleet) prepareFrom(ctx context.Context, seededCount, nextCount int) (err error) {
 	h, name := f.history, getSeededName(seededCount)
 	directory := filepath.Join(f.build.env.workDirectory, name)
 	if err := nodeprocess.CloneDirectory(filepath.Join(h.directory, name), directory, true); err != nil {
+		return err
+	}
+	layers, earlierLayers := filepath.Join(directory, layerDirectoryName), filepath.Join(f.build.env.workDirectory, layerDirectoryName)
+	if err := errors.Join(os.RemoveAll(layers), os.Rename(earlierLayers, layers)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	source, err := f.startRelayIn(ctx, directory, nil)
@@ -195,13 +214,32 @@ func (f *ordersFleet) prepareFrom(ctx context.Context, seededCount int) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, tablet.stop()) }()
+	if err := source.Process().WaitUntilIdle(ctx); err != nil {
+		return err
+	}
 	if _, err := tablet.catchUp(ctx, source); err != nil {
 		return err
 	}
-	remainingCount := h.spec.WriteCount - seededCount
+	layerNames, _ := os.ReadDir(layers)
+	remainingCount, hasLayers := h.spec.WriteCount-seededCount, len(layerNames) > 0
 	if remainingCount > h.countRecent() {
-		return f.saveDirectory(ctx, tablet, getTabletName(remainingCount))
+		if err := f.saveDirectory(ctx, tablet, getTabletName(remainingCount)); err != nil {
+			return err
+		}
+		if !hasLayers {
+			return nil
+		}
+		if err := h.importOlderBlocks(ctx, source, seededCount, nextCount); err != nil {
+			return err
+		}
+		return errors.Join(source.Process().WaitUntilIdle(ctx), source.Stop(), os.Rename(layers, earlierLayers))
 	}
+	return f.replayRecentWrites(ctx, source, tablet, remainingCount, hasLayers)
+}
+
+// replayRecentWrites gives source the last remainingCount writes, and saves the tablet at the start of each absence and source at the end.
+func (f *ordersFleet) replayRecentWrites(ctx context.Context, source *relay, tablet *node, remainingCount int, hasLayers bool) error {
+	h := f.history
 	return h.readBlockFile(recentFileName, func(reader *car.Reader) error {
 		for remainingCount > 0 {
 			if slices.Contains(h.missedCounts, remainingCount) {
@@ -209,14 +247,23 @@ func (f *ordersFleet) prepareFrom(ctx context.Context, seededCount int) (err err
 					return err
 				}
 			}
-			count := min(preparationBatchBlocks, remainingCount)
+			// The history ends half way between two cuts, and an absence starts wherever it falls.
+			count := min(remainingCount, 1+(remainingCount+layer.DefaultCutBlocks/2-1)%layer.DefaultCutBlocks)
 			if index := slices.IndexFunc(h.missedCounts, func(missedCount int) bool { return missedCount < remainingCount }); index >= 0 {
 				count = min(count, remainingCount-h.missedCounts[index])
 			}
 			if err := importBlocks(ctx, source, reader, count); err != nil {
 				return err
 			}
-			remainingCount -= count
+			// In service the builder keeps pace. Here it must do so only where a catch-up starts and ends.
+			isNear := func(missedCount int) bool {
+				return max(remainingCount-missedCount, missedCount-remainingCount) <= 2*layer.DefaultCutBlocks
+			}
+			if remainingCount -= count; hasLayers && (isNear(0) || slices.ContainsFunc(h.missedCounts, isNear)) {
+				if err := source.Process().WaitUntilIdle(ctx); err != nil {
+					return err
+				}
+			}
 			if _, err := tablet.waitForStatus(ctx, func(status *dagkv.Status) bool {
 				return int(status.MergedBlocks) > h.spec.WriteCount-remainingCount-preparationBatchBlocks
 			}); err != nil {
@@ -225,6 +272,34 @@ func (f *ordersFleet) prepareFrom(ctx context.Context, seededCount int) (err err
 		}
 		return f.saveDirectory(ctx, source.node, "relay")
 	})
+}
+
+// importOlderBlocks gives target the writes after firstCount up to lastCount, which no file has.
+func (h *ordersHistory) importOlderBlocks(ctx context.Context, target *relay, firstCount, lastCount int) error {
+	genesis, err := h.readGenesis(target.dataset.build.env)
+	if err != nil {
+		return err
+	}
+	var importing errgroup.Group
+	importing.SetLimit(1)
+	var blocks []byte
+	spec, writeCount := h.spec, 0
+	spec.WriteCount = lastCount
+	_, err = history.Generate(spec, genesis, func(entry *history.Entry) (err error) {
+		if writeCount++; writeCount <= firstCount {
+			return nil
+		}
+		if blocks, err = appendEntry(blocks, entry); (lastCount-writeCount)%preparationBatchBlocks == 0 {
+			archive := append(car.AppendHeader(nil, []block.Hash{entry.Hash}), blocks...)
+			blocks = blocks[:0]
+			importing.Go(func() error {
+				_, err := target.client.ImportHistory(ctx, bytes.NewReader(archive))
+				return err
+			})
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	return errors.Join(err, importing.Wait())
 }
 
 // saveDirectory stops n once it has no work left, and keeps a clone of its directory.

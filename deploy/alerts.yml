@@ -127,6 +127,13 @@ groups:
         annotations:
           summary: "Offline devices hold the only copy of {{ $value }} writes. Connect them, and do not reset them."
 
+      - alert: DagkvFleetOnlyCopyOfAttachments
+        expr: quantile by (job, dataset) (0.5, dagkv_fleet_offline_unreplicated_attachment_bytes) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "Offline devices hold the only copy of {{ $value }} bytes of attachments. Connect them, and do not reset them."
+
       # The comparison with a recent peak ignores tablets that are switched off one by one in the evening.
       - alert: DagkvFleetOutage
         expr: >-

@@ -1286,6 +1286,7 @@ components:
         last_contact: {type: string, format: date-time}
         lag_blocks: {type: integer, description: Keeps growing while the device is disconnected.}
         unreplicated_blocks: {type: integer, description: The writes whose only copy was on the device at last_contact.}
+        unreplicated_attachment_bytes: {type: integer, description: The same for the content of attachments. It is absent if 0.}
         health: {type: string, description: "A health code, or `left` for a device whose access to the dataset has ended."}
         is_blocked: {type: boolean, description: "The device has refused data calls for 30 s, and needs an operator."}
         awaited_count: {type: integer, description: How many devices a wiped or restored device waits for. Omitted if 0.}
@@ -1406,7 +1407,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, no_relay, catching_up, uploading, current]
+              enum: [revoked, storage_error, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, no_relay, ahead_of_relays, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -1435,6 +1436,7 @@ components:
         damaged_attachments: {type: integer, description: Attachments that have failed a hash and are not yet repaired.}
         unconfirmed_blocks: {type: integer, description: "Local writes that no relay is known to hold, although another tablet may. It is 0 on a relay."}
         no_relay_since: {type: string, format: date-time, description: When a tablet lost its last route to a relay. It is absent while there is one.}
+        ahead_of_relays_since: {type: string, format: date-time, description: Since when a device that may only read has had blocks that its relays lack. It is absent otherwise.}
         stalled_seconds: {type: number, description: How long the node has been connected without progress of the transfer that it waits for.}
         unreplicated_bytes: {type: integer, description: "An upper bound on the size of the unreplicated blocks, or -1 if some predate this start."}
         unreplicated_seconds: {type: number, description: How long the oldest has waited in this run.}

@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The migration to store format 4](migration.md)
 - [Waiting for the writes of the first release](format-1-ancestors.md)
 - [The faults of forks, format 1, earlier builds and purges](merge-census.md)
+- [Versions that only a name can decide](undecided-versions.md)
 - [Collected purges after a clone](collected-purges.md)
 - [Failures of fresh simulator seeds](simulator-failures.md)
 - [Reading a base, and copying values late](value-cache.md)
@@ -26,11 +27,14 @@ Each file records one design decision: the problem, the options with their numbe
 - [Finding and scheduling what a peer lacks](sync-protocol.md)
 - [One rule for gaps and senders](gaps.md)
 - [One rule for leaving a slow sender](sender-choice.md)
+- [Where the time goes in the whole fleet](where-the-time-goes.md)
 - [Catch-up speed](catch-up-speed.md)
+- [A tablet's catch-up by layers](layer-catch-up.md)
 - [Work that short connections repeat](short-connections.md)
 - [Stalls on ordinary links](link-stalls.md)
 - [What a write costs at a depot's rate](low-rates.md)
 - [Late branches, and the cost of a live write](live-path.md)
+- [What a block costs a tablet and a relay](block-cost.md)
 - [Streams that overlap on a tablet](overlapping-streams.md)
 - [Bounding the control plane](control-plane.md)
 - [A relay under overload](overload.md)
@@ -40,6 +44,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Edits on the wire](delta-encoding.md)
 - [One coder for edits](edit-coder.md)
+- [A static model for values](value-model.md)
+- [Building layers](layer-builder.md)
 - [Stored segments](stored-segments.md)
 - [Fewer bytes in a state transfer](state-encoding.md)
 
@@ -47,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Snapshots as a difference from a pinned view](snapshots.md)
 - [Watches across holes](watches-across-holes.md)
+- [Installing layers without decoding them](layer-installation.md)
 - [The state merge](state-merge.md)
 - [Exact state merges](exact-merges.md)
 - [State merges by name, and their verification](merge-by-name.md)

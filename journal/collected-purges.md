@@ -20,3 +20,16 @@ A version stays purged if the other side's count ends with its very block.
 
 If the sender has pruned and no live version shows the fork, its bytes equal those of a node that had merged, deleted and purged the write. Telling them apart takes at least one bit per pruned block.
 `TestKnownFaultCollectedPurgeHidesAnEarlierFork` showed that case, and failed at 47eee03 too. It is now `TestCollectedPurgeOfAPrunedSenderRemovesAnEarlierMiscountedWrite`.
+
+## Absence that proved no fork
+
+In seed 40581 a forged count hid a delete and its purge from a relay, which therefore kept the value. The purger counted that value's dot and lacked it, and the merge took that for a fork of the value's writer.
+That writer had never forked, but the relay's own purge then removed none of its versions, so a second purged version returned everywhere. `TestMiscountedPurgeRevivesNoOtherVersion` has that history.
+
+| Option | Result |
+|---|---|
+| Tell by the signed claims that the holder has skipped a purge | It had merged a later purge of the same relay, whose claim replaces the skipped one. |
+| Require that the two context entries of the writer differ | They differ for every writer that is still writing. |
+| **A version proves a fork only if it is newer than every purge of the side that lacks it** | Chosen. The rule had considered only the purges that the holder did not count, and so had trusted one count to refute another. |
+
+A node that was away since a clone still has evidence: the other branch's versions are newer than its own purges. Evidence is given up only where both nodes have merged a purge that is later than the whole fork.

@@ -59,4 +59,14 @@ A tablet with 8 depots, in `bench datasets`. Each row is one run on a loaded mac
 | An unchanged store is maintained every 4 s | 111, 111 | 0.9, 0.6 |
 
 The live heap after a catch-up was 23 to 47 MB, so the soft limit decides the peak, not the datasets. We therefore built no shared slot for value copies.
-A head-office relay still encodes edits that no tablet asks it for. That keeps it able to serve when a descriptor later names it, and we have not measured its share of the CPU time.
+
+## The head office
+
+The feed of 600 datasets lagged by 15 to 30 s on a disk, and we guessed that the head office needed one group commit for all datasets. But that benchmark puts the depots' relay on the same disk, with two fsyncs for each write and one writer per depot.
+With the depots on tmpfs and the head office in its own process on the disk, the unchanged product had 1.4 s at p99 with 1,000 orders in each, and 1.5 s with 10,000. So we built no shared commit.
+
+| Share in the profile of that run | CPU | Heap | Decision |
+|---|---|---|---|
+| Edits that no tablet asks for | 21% | 25% | An unlisted relay starts its encoder only once a descriptor names it. That took 1.68 to 1.39 cores and 4.1 to 2.8 GiB, in one run each. The p99 did not improve, and the head office's own writes leave as whole values. |
+| Watermarks | 13% | | Kept. A longer interval would widen the window in which a rollback goes unnoticed. |
+| The fsync of the log | 10% | | Kept |

@@ -89,10 +89,10 @@ The known issues name the test of each. The rows without a number were found aft
 | E28, in part | A missing base of an edit costs that value, not a new fetch. |
 | E30, in part | A shared chunk goes only to a tablet that has under a tenth of it, where it was 30%. |
 | E32, in part | A download is not discarded for lack of space. |
-| E38, in part | A download leaves a slow sender: `cases/slow_snapshot_sender_is_kept.py`. |
+| E38, in part | A download leaves a slow sender: `cases/snapshots/slow_snapshot_sender_is_kept.py`. |
 | E41 | An unreadable block is crossed after 15 s. `TestWaitsFitTheConvergenceTime` adds up the waits. |
 | E44 to E50 | [The audit](audit.md) names a scripted test for each of these 30 simulator seeds, and all 30 pass. |
-| E51 | A stalled tablet no longer changes the relays' sources: `cases/stalled_tablet_reroots_relays.py`. The one later run of 4,060 nodes converged in 4.7 s. |
+| E51 | A stalled tablet no longer changes the relays' sources: `cases/connections/stalled_tablet_reroots_relays.py`. The one later run of 4,060 nodes converged in 4.7 s. |
 | E52, in part | `snapshot-all-faults` and `full-disks` passed in the audit's later runs. |
 | E62, in part | The simulator tells no node of a fork. |
 

@@ -150,3 +150,59 @@ The next runs have 4 relays and 8 tablets at 250 writes/s, and six faults each. 
 So the long tail is gone, but 4 of 18 faults still exceed 4 s, by up to 0.3 s. Detection takes 2.3 to 3.1 s of that, and a lower tolerance needs a test on the whole fleet, which I did not run.
 In one run of each build a relay received 1.04 to 1.05 copies of each block over the six faults, against a limit of 1.03. In an earlier run that I traced, that was the throttled root.
 At 4 writes/s a tablet needs 6.5 s to leave a relay whose disk has stalled, in a scripted test, since a lead of at most 32 blocks counts only after 5 s.
+
+## A lower tolerance
+
+`root-faults`, with 44 nodes, ran three times with each tolerance. Both fleets ran at once, each on 4 cores of its own and with its data in memory. All runs passed the checker. The figures are the p99 to every replica, in seconds.
+
+| Fault | 2 s | 1.5 s |
+|---|---|---|
+| Killed | 1.1, 1.0, 1.0 | 1.3, 1.0, 1.1 |
+| Paused | 2.7, 2.8, 2.9 | 2.2, 1.9, 2.0 |
+| Throttled | 5.1, 3.6, 3.1 | 4.0, 3.2, 3.0 |
+| Stalled fsync | 4.2, 3.6, 4.9 | 3.8, 7.9, 4.1 |
+
+The lower tolerance gains about half a second, but it also had the worst run, and still exceeds 4 s twice. It leaves less slack for a busy fleet, and was not run on a whole one. So the tolerance stays at 2 s.
+
+## The runs above 4 s
+
+`fleetsim -relays 4 -tablets 40 -rate 250 -duration 16s -discovery -slow 1` has the fleet of `root-faults`. A local patch printed each node's view of its relays, and could throttle the previous root for 15 s, starting 25 s before the fault.
+The first guess was that a single fault would show the slow cases. It does for a throttled root, but a stalled fsync exceeded 4 s only after such an earlier fault.
+
+| Seconds after the fault | Throttled, seed 3: 4.3 s | Stalled fsync after an earlier fault, seed 5, with the first change below: 5.5 s |
+|---|---|---|
+| Detection: the first relay votes | 2.09 | 2.24 |
+| The root passes on a burst of blocks, which restarts the others' confirmation | 2.5 to 2.8 | 2.3 |
+| The second relay votes | 4.22 | 5.01 |
+| Election: the relays have the new route | 4.23 | 5.03 |
+| Fetch: the relays follow the new root | 4.37 | 5.10 |
+| The old root's tablets leave it | Not traced | 6.4 and 7.2 in two traced ones, although their standbys had told them at 5.1 |
+| Their writes reach the relays | | 7.3 and 7.9 |
+
+So the election and the fetch take under 0.2 s together. The time went to two waits for a lag that others had already measured.
+
+| Cause | Change |
+|---|---|
+| A relay needed two standbys with offers of 2 s. It had one, and the other's vote did not count. | A vote counts as an offer of 2 s. One vote and one late standby already sufficed if both lasted for a second. |
+| The earlier fault had left some tablets with a doubled tolerance, so they waited 4 s despite the majority. | The majority's result moves a tablet at once, unless its standby is outvoted too, or the tablet has left that one. |
+
+The figures are the p99 to the last replica in seconds, for seeds 1 to 12. Seeds 7 to 12 were not used to find the causes.
+
+| Build | Throttled | Over 4 s | Stalled fsync after an earlier fault | Over 4 s |
+|---|---|---|---|---|
+| Before | 2.7 to 4.3 | 2 | 2.2 to 6.0 | 6 |
+| Only the first change | 2.6 to 3.6 | 0 | 2.6 to 5.5, seeds 1 to 6 | 2 of 6 |
+| **Both** | 2.6 to 3.6 | 0 | 2.2 to 3.6 | 0 |
+
+In the second scenario the tablets changed their source 1,006 times instead of 868, and the relays 46 times instead of 55. A throttled root among 30 relays gave the same figures as before.
+With all of 12 relays slow, two seeds had 59 and 74 changes of tablets and relays, against 60 and 72.
+
+Two runs of `root-faults` with both changes passed the checker. They had 4 cores of a busy machine, which other programs also used, and their data in memory. The earlier build was not run beside them.
+
+| Killed | Paused | Throttled | Stalled fsync |
+|---|---|---|---|
+| 0.9, 0.9 | 2.6, 2.8 | 3.5, 3.2 | 4.06, 3.3 |
+
+So one of 8 faults still misses the target, and was not traced. The traces show two more causes that remain.
+A former root has no writers, so the two other relays see only one standby ahead, and cannot vote before it does. And a tablet can move for load to a relay that is still outvoted, leave it at once, and so double its tolerance.
+The simulated stall also lets a burst of blocks through about every 2.5 s, probably by a sync that it does not delay, which a real stall would not.

@@ -19,7 +19,7 @@ Two first guesses were wrong:
   `TestForwardOnARelayThatTookASnapshotRevivesNoValue` fails without the fix, which also counts filled carriers, and waits for the fill. A relay that keeps no history still cannot tell. Skipping such versions there would drop late edits, which is worse than a conflict.
 - "Let the winner supersede the stale versions." If only a loser has changed, that repeats the winner, with the same effect on a tablet that has forgotten its name. A new version now does it. This one was found by reading.
 
-In `cases/killed_forwarder_resumes.py`, 16 kills of the command and 8 of the relay left all counters of 20,000 keys exact, and a further run wrote nothing.
+In `cases/datasets/killed_forwarder_resumes.py`, 16 kills of the command and 8 of the relay left all counters of 20,000 keys exact, and a further run wrote nothing.
 
 ## The feed of all datasets
 

@@ -20,7 +20,11 @@ Those were the first pack, the fragment, the least resumable block, a request's 
 | The worst of seven cases, with a snapshot, 600 heads and blocks of 30 kB | 30 | 7 | Not run |
 
 The cost is one lost connection, and small messages at the start of the next one, also after a single cut. The transcript `resume` has 21 more fragments for 16 kB.
-The links of one block are in the pack's header, which depends on the stream and cannot be resumed. So a block with 256 parents still needs a connection of about 9 kB.
+
+The links of a block are in the pack's header, and take about 9 kB for 256 parents. Twenty connections of 6 kB did not deliver such a block.
+A header depends on the stream, so the first guess was that it needs a second, self-contained encoding. But a block that no connection completes becomes the first pack of each, and so gets the same header.
+The digest of a resumable block therefore includes a header that takes over a quarter of the connection. That block now takes 3 connections of 6 kB, or 5 of 3 kB.
+A smaller header stays outside the digest, so that a large value is still resumed at any point of a stream.
 
 ## Thousands of heads
 

@@ -58,3 +58,23 @@ ext4 writes only the changed blocks, so **most of that figure was never flash we
 The log, the journal and the control files now preallocate page by page. With the first two, the process was charged 55 kB/s, and the device received 68 kB/s at 13% more pushes; one preallocation in the 41 s would explain the rest.
 So this corrects the count, and I measured no saving on the device. The gain of the control files was below the noise.
 What remains is two pages per push for the record and its copy, 22 kB/s, the zeros, and the file system's journal for each watermark. Fewer fsyncs would show a block before it is durable, or delay it, which is what `metered` does.
+
+## The packets of a writer
+
+A trace of the messages over 75 s showed what a writer still paid for. Each packet and its acknowledgement cost 126 B, which is 0.4 B per write of the fleet.
+
+| Cause | Packets | Change |
+|---|---|---|
+| The standby confirmed each write too | 19, for 25 writes | Its count travels with its next announcement, unless the tablet announces unreplicated writes. |
+| A metered tablet announced each of its writes | 47 announcements, against a reader's 19 | It waits for the next batch. Its mark travels with the upload, in 4 B. |
+
+The first row concerns only `full`, and the second only `metered`. On three seeds a writer now pays 197, 203 and 211 B in `full`, and 83, 89 and 92 B in `metered`.
+The traced run, on another seed, had 212 and 115 B, and earlier ones 205 to 220 and 97 to 107. A reader pays 177 to 186 B, as before.
+
+So `full` still misses 180 B. A reader's 0.85 packets per write in each direction alone take about 107 B, and fewer would delay writes.
+A writer's disk writes, 54 to 63 kB/s, miss 50 kB/s. A reader's are 45 to 48, and each own write adds the pages of the log and of the journal.
+
+| Option | Why not |
+|---|---|
+| A metered tablet's confirmation waits for the next batch | It would save about 12 B. But `?wait=relay` would take up to 4 s, and a failover would repeat more writes. |
+| The tablet's count shares the acknowledgement of a push | It would save at most 5 B, and Linux acknowledges at once after a pause. Not built. |

@@ -43,3 +43,25 @@ and ext4 often gives the restored anchor the inode that the original had freed. 
 
 - A disk image, a file system snapshot, or an old directory that was kept and is renamed back, has its own intact watermark.
 - A copy that was taken from a running node after its last watermark is not detected if that node then crashes before the next one.
+  That gap now needs a power loss; see below.
+
+## A watermark before each view
+
+The watermark followed the log by up to 2 s, because it took two fsyncs. After a kill, `rsync --delete` of a copy from those 2 s left it intact, and the node served older values.
+A kill loses no directory operation, so only a power loss needs the fsync.
+
+| Option | Verdict |
+|---|---|
+| Compare the change and modification times of the log after an unclean stop | A plain `cp` over the files gives them the times of an ordinary write. |
+| Rename only the watermark's file, and check its own birth time | One rename. But Android has no birth times, and the restored file usually gets the freed inode. |
+| A new anchor for each view, without an fsync | A power loss may keep the removal of the old one alone, and each anchor allocates a block. |
+| **Two anchors that take turns under ever new names** | Built. The file is renamed to describe the spare, and the old anchor then becomes the next spare. Each step leaves an intact watermark. |
+
+The store calls that after each fsync that extends the log, before it shows the view. `BenchmarkAdvance` takes 32 µs on ext4, and 136 to 190 µs on four cores that eight other processes used.
+The directory is still synced at most every 2 s, now with one fsync. A file system that reorders two renames in one directory across a power loss, as FAT may, can leave no intact watermark, and the node then waits for a peer.
+
+## Generation numbers
+
+A `chown` without birth times looked like a restore, since the inode number, the modification time and a new change time are all that either leaves. The stamp now has the inode's generation there, which ext4 and f2fs draw for each new inode.
+The earlier reason against it was wrong: SELinux checks `FS_IOC_GETVERSION` as `getattr`, not as an ioctl. That is from reading `selinux_file_ioctl`, since no Android device was available.
+A refusal gives the generation 0, and so the earlier rule. `TestChmodIsNoCopyWithoutBirthTimes` runs Android's code path on ext4.

@@ -72,16 +72,14 @@ func (n *Node) WatchIndex(query *IndexQuery, limit int, listener IndexListener) 
 	if listener == nil {
 		return nil, prefixErrorCode(fmt.Errorf("%w: listener is null", dagkv.ErrInvalid))
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := n.newWatchContext()
 	events := n.node.WatchIndex(ctx, query.Name, options)
 	go func() {
 		defer cancel()
 		for event, err := range events {
 			switch {
-			case ctx.Err() != nil:
+			case reportWatchEnd(ctx, err, listener.OnError):
 				return
-			case err != nil:
-				listener.OnError(prefixErrorCode(err).Error())
 			case event.Current:
 				listener.OnCurrent()
 			case event.Removed:

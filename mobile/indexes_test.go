@@ -1,7 +1,9 @@
 package mobile
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 )
@@ -43,4 +45,27 @@ func TestIndexQueriesAndRanges(t *testing.T) {
 	mustSucceed(node.Put("orders/3", []byte(`{"technician":"ana"}`)))
 	mustSucceed(node.Put("orders/1", []byte(`{"technician":"ben"}`)))
 	expectEvents("+orders/2", "-orders/1", "current")
+}
+
+func (r indexRecorder) OnChange(record *Record, _ string) { r <- record.Key }
+
+func TestCloseOfADatasetEndsItsWatches(t *testing.T) {
+	options := newTestOptions(t)
+	mustSucceed(0, errors.Join(options.AddIndex("jobs:orders/:/technician"), dagkv.Init(options.DataDirectory, options.CredentialsFile)))
+	node := mustSucceed(Open(options))
+	defer node.Close()
+	dataset, indexEvents, keyEvents := mustSucceed(node.GetDataset(dagkv.DefaultDataset)), make(indexRecorder, 16), make(indexRecorder, 16)
+	mustSucceed(dataset.WatchIndex(NewIndexQuery("jobs", ""), 0, indexEvents))
+	mustSucceed(dataset.Watch("", "", keyEvents))
+	<-indexEvents
+	mustSucceed(0, dataset.Close())
+	for _, events := range []indexRecorder{indexEvents, keyEvents} {
+		select {
+		case event := <-events:
+			expectErrorCode(t, errors.New(event), "closed")
+		case <-time.After(time.Minute):
+			t.Fatal("the subscription goes on")
+		}
+	}
+	mustSucceed(node.Put("orders/1", []byte("{}")))
 }

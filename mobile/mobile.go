@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"time"
@@ -62,6 +63,8 @@ type Node struct {
 	node *dagkv.Node
 	// opened is the Node that Open has returned.
 	opened *Node
+	// logger is set on that one, unless the options have none.
+	logger *slog.Logger
 	// closing is done once Close is called.
 	closing    context.Context
 	startClose context.CancelFunc
@@ -88,7 +91,7 @@ func Open(options *Options) (*Node, error) {
 	if err != nil {
 		return nil, prefixErrorCode(err)
 	}
-	opened := &Node{node: node}
+	opened := &Node{node: node, logger: newLogger(options)}
 	opened.opened = opened
 	opened.closing, opened.startClose = context.WithCancel(context.Background())
 	return opened, nil

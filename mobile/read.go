@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -199,7 +200,7 @@ func (n *Node) WatchWithProgress(prefix, cursor string, conflicts bool, listener
 	if listener == nil {
 		return nil, prefixErrorCode(fmt.Errorf("%w: listener is null", dagkv.ErrInvalid))
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := n.newWatchContext()
 	subscription := &Subscription{cancel: cancel}
 	options := dagkv.WatchOptions{Prefix: prefix, Cursor: cursor, Conflicts: conflicts, OnStart: func(start string) { subscription.StartCursor = start }}
 	if progress != nil {
@@ -217,15 +218,30 @@ func (n *Node) WatchWithProgress(prefix, cursor string, conflicts bool, listener
 	go func() {
 		defer cancel()
 		for event, err := range events {
-			if ctx.Err() != nil {
-				return
-			}
-			if err != nil {
-				listener.OnError(prefixErrorCode(err).Error())
+			if reportWatchEnd(ctx, err, listener.OnError) {
 				return
 			}
 			listener.OnChange(convertRecord(event.Record), event.Cursor)
 		}
 	}()
 	return subscription, nil
+}
+
+// newWatchContext returns a context whose cause is dagkv.ErrClosed if the Close of n has ended it.
+func (n *Node) newWatchContext() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	unregister := context.AfterFunc(n.closing, func() { cancel(dagkv.ErrClosed) })
+	return ctx, func() {
+		unregister()
+		cancel(nil)
+	}
+}
+
+// reportWatchEnd reports whether a subscription ends at an event with err. It calls onError unless the subscription was canceled.
+func reportWatchEnd(ctx context.Context, err error, onError func(message string)) bool {
+	cause := context.Cause(ctx)
+	if err = cmp.Or(cause, err); err != nil && !errors.Is(cause, context.Canceled) {
+		onError(prefixErrorCode(err).Error())
+	}
+	return err != nil
 }

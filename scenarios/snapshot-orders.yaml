@@ -1,5 +1,5 @@
-# Tablets miss about 90,000 edits of 40,000 orders that they have, and make some themselves. They take the
-# state as edits, and empty ones as columns, through cuts, kills and changes of relay, at 250 writes/s.
+# Tablets miss about 90,000 edits of 40,000 orders that they have, and make some themselves. They and empty
+# ones take layers, through cuts, kills and changes of relay, at 250 writes/s.
 # The edits take under the default 16 MiB on the wire, so the relays have a lower threshold for state.
 workload: orders
 dataset_keys: 40000

@@ -64,6 +64,9 @@ func printFleetTable(output io.Writer, devices []dagkv.FleetDevice, isFiltered b
 	for i := range assessed {
 		device := &assessed[i]
 		unsent := fmt.Sprint(device.UnreplicatedBlocks)
+		if device.UnreplicatedAttachmentBytes > 0 {
+			unsent += fmt.Sprintf(" and %.1f MB of attachments", max(0.1, float64(device.UnreplicatedAttachmentBytes)/1e6))
+		}
 		if !device.IsConnected {
 			unsent += " when last heard"
 		}

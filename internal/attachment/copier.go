@@ -117,15 +117,15 @@ func (p *Peer) sendQueries() {
 	}
 	s.mutex.Unlock()
 	if isNews {
-		_, _ = p.query(p.ctx, nil, false) // The query itself says that this node has files.
+		_, _ = p.query(p.ctx, nil, queryQuestion) // The query itself says that this node has files.
 	}
-	if stored, _, _ := p.splitStored(p.ctx, offers, true); len(stored) > 0 && p.isHolder() {
+	if stored, _, _ := p.splitStored(p.ctx, offers, queryOffer); len(stored) > 0 && p.isHolder() {
 		s.unpin(stored...)
 	}
 	if !p.config.IsRelay {
 		missing = missing[:min(len(missing), maxQueuedFiles)]
 	}
-	stored, _, err := p.splitStored(p.ctx, missing, false)
+	stored, _, err := p.splitStored(p.ctx, missing, queryQuestion)
 	if err != nil {
 		return
 	}
@@ -239,7 +239,7 @@ func (s *Service) listCopies(ctx context.Context) (available []files.Ref, err er
 	probeContext, cancel := context.WithTimeout(ctx, holderReturnTimeout)
 	defer cancel()
 	for i := 0; i < len(relays) && !isInUse; i++ {
-		answer, err := relays[i].query(probeContext, nil, false)
+		answer, err := relays[i].query(probeContext, nil, queryQuestion)
 		isInUse = err == nil && answer.HasAttachments
 	}
 	if !isInUse {
@@ -253,7 +253,7 @@ func (s *Service) listCopies(ctx context.Context) (available []files.Ref, err er
 	s.mutex.Unlock()
 	for _, p := range relays {
 		var stored []files.Ref
-		if stored, missing, err = p.splitStored(ctx, missing, false); err != nil {
+		if stored, missing, err = p.splitStored(ctx, missing, queryQuestion); err != nil {
 			return nil, err
 		}
 		available = append(available, stored...)

@@ -18,6 +18,15 @@ const (
 	maxWatchedFiles = 1024
 )
 
+// queryKind selects the flags of a wire.AttachmentQuery.
+type queryKind int
+
+const (
+	queryQuestion queryKind = iota
+	queryOffer
+	queryCacheOffer
+)
+
 var errDisconnected = errors.New("the peer has disconnected")
 
 // PeerConfig describes a connection whose hello has been accepted.
@@ -136,7 +145,7 @@ func (p *Peer) recordFiles(hasFiles bool) {
 }
 
 // query takes at most wire.MaxAttachmentCount files.
-func (p *Peer) query(ctx context.Context, refs []files.Ref, isOffer bool) (*wire.AttachmentAnswer, error) {
+func (p *Peer) query(ctx context.Context, refs []files.Ref, kind queryKind) (*wire.AttachmentAnswer, error) {
 	select {
 	case p.querySlots <- struct{}{}:
 	case <-p.ctx.Done():
@@ -144,7 +153,7 @@ func (p *Peer) query(ctx context.Context, refs []files.Ref, isOffer bool) (*wire
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	s, query, answers := p.service, &wire.AttachmentQuery{IsOffer: isOffer}, make(chan *wire.AttachmentAnswer, 1)
+	s, query, answers := p.service, &wire.AttachmentQuery{IsOffer: kind != queryQuestion, IsOfCache: kind == queryCacheOffer}, make(chan *wire.AttachmentAnswer, 1)
 	for _, ref := range refs {
 		query.Files = append(query.Files, wire.FileRef{ID: ref.ID, Size: uint64(ref.Size)})
 	}
@@ -169,9 +178,9 @@ func (p *Peer) query(ctx context.Context, refs []files.Ref, isOffer bool) (*wire
 }
 
 // splitStored asks the peer about any number of files.
-func (p *Peer) splitStored(ctx context.Context, refs []files.Ref, isOffer bool) (stored, absent []files.Ref, err error) {
+func (p *Peer) splitStored(ctx context.Context, refs []files.Ref, kind queryKind) (stored, absent []files.Ref, err error) {
 	for batch := range slices.Chunk(refs, wire.MaxAttachmentCount) {
-		answer, err := p.query(ctx, batch, isOffer)
+		answer, err := p.query(ctx, batch, kind)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -201,23 +210,30 @@ func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	s := p.service
 	answer := &wire.AttachmentAnswer{Number: query.Number, IsSoleRelay: s.config.IsRelay && s.isSoleRelay()}
 	takesOffer, isReady := query.IsOffer && s.config.IsRelay && !p.config.IsReadOnly, s.host.IsReady()
+	// The missing files then include those of the blocks that the tablet has just uploaded.
+	knowsMissing := takesOffer && query.IsOfCache && query.HasAttachments && s.waitForPass(p.ctx) == nil
 	var stored, absent []files.Ref
 	for _, file := range query.Files {
 		ref := files.Ref{ID: file.ID, Size: int64(file.Size)}
 		// The lock keeps a collection from removing an offered file after this answer.
 		s.placement.RLock()
 		s.mutex.Lock()
-		if p.watch(ref); takesOffer {
+		if p.watch(ref); takesOffer && !query.IsOfCache {
 			s.collector.unmark(ref)
 		}
+		if pin := s.pins[ref]; pin != nil && s.config.IsRelay {
+			pin.isNeeded = true // The peer relies on the answer, also if a local write of the same content then fails.
+		}
+		isUnneeded := knowsMissing && s.copier.missing[ref] == 0
 		s.mutex.Unlock()
 		store := s.findStore(ref)
 		s.placement.RUnlock()
+		isStored := store != nil || isUnneeded && !s.pinned.IsDamaged(ref) && !s.unpinned.IsDamaged(ref)
 		// A restored relay may have unpinned the file for a relay that is gone.
-		answer.StoredBits, answer.ReplicatedBits = append(answer.StoredBits, store != nil), append(answer.ReplicatedBits, store == s.unpinned && isReady)
+		answer.StoredBits, answer.ReplicatedBits = append(answer.StoredBits, isStored), append(answer.ReplicatedBits, store == s.unpinned && isReady)
 		if store != nil {
 			stored = append(stored, ref)
-		} else {
+		} else if !isStored {
 			absent = append(absent, ref)
 		}
 	}

@@ -103,6 +103,9 @@ func (s *Service) EndWrite(ref files.Ref, mayBeSaved bool) {
 	if !s.discardPin(ref, func(p *pin) bool { return !p.isNeeded }) {
 		s.replicate(ref)
 	}
+	if !s.config.IsRelay {
+		s.host.AnnounceStatus()
+	}
 }
 
 // discardPin removes the pinned file if isUnneeded holds, and no write is in progress.

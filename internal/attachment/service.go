@@ -32,6 +32,8 @@ type Host interface {
 	ListRelays() []string
 	// IsStayingRelay reports whether the copy of the relay name counts.
 	IsStayingRelay(name string) bool
+	// AnnounceStatus tells the relays of a change of Status.UnreplicatedBytes at once, since a tablet may lose its link at any time.
+	AnnounceStatus()
 	IsReady() bool
 	// IsCurrent reports whether the node has the blocks of its peers.
 	IsCurrent() bool
@@ -163,6 +165,13 @@ func (s *Service) GetStatus() Status {
 	status.IsDiskFull = s.config.IsRelay && time.Since(s.refusedAt) < diskFullDuration
 	status.IsErasureOverdue = !s.collector.overdueAt.IsZero() && time.Now().After(s.collector.overdueAt)
 	return status
+}
+
+// GetUnreplicatedBytes returns that field of GetStatus.
+func (s *Service) GetUnreplicatedBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.status.UnreplicatedBytes
 }
 
 func (s *Service) admitDownload(byteCount int64) error {

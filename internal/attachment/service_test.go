@@ -33,6 +33,7 @@ func (h *testHost) AdmitBytes(int64, bool) error {
 	return nil
 }
 
+func (*testHost) AnnounceStatus()                                          {}
 func (*testHost) IsReady() bool                                            { return false }
 func (*testHost) IsCurrent() bool                                          { return true }
 func (*testHost) MayDownload() bool                                        { return true }
@@ -46,9 +47,11 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func openTablet(t *testing.T, host *testHost) *Service {
+func openTablet(t *testing.T, host *testHost) *Service { return openService(t, host, false) }
+
+func openService(t *testing.T, host *testHost, isRelay bool) *Service {
 	s, err := Open(t.Context(), Config{
-		Host: host, Exchange: files.NewExchange(), Directory: layout.Directory{FS: host.disk}, CacheBytes: 35_000, Logger: slog.New(slog.DiscardHandler),
+		Host: host, IsRelay: isRelay, Exchange: files.NewExchange(), Directory: layout.Directory{FS: host.disk}, CacheBytes: 35_000, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(t, err)
 	t.Cleanup(s.Close)
@@ -119,6 +122,20 @@ func TestRetentionSurvivesARestartAndRestartsWithAWrite(t *testing.T) {
 	addFile(t, s, 2, true)
 	requireNoError(t, s.scanReferences())
 	expectStored(t, s, refs, "[0 2 3]")
+}
+
+func TestRefusedLocalWriteKeepsAFileThatTheRelayHasConfirmed(t *testing.T) {
+	s := openService(t, &testHost{disk: vfs.NewMem()}, true)
+	writer, err := s.Create()
+	requireNoError(t, err)
+	ref, err := s.Pin(writer)
+	requireNoError(t, err)
+	tablet := s.AddPeer(PeerConfig{Name: "tablet", Send: func(wire.Message) {}})
+	if answer := tablet.makeAnswer(&wire.AttachmentQuery{IsOffer: true, Files: []wire.FileRef{{ID: ref.ID}}}); !answer.StoredBits[0] {
+		t.Fatal("the relay does not confirm the file")
+	}
+	s.EndWrite(ref, false)
+	expectStored(t, s, []files.Ref{ref}, "[0]")
 }
 
 func TestReferencesAreFoundWithinValues(t *testing.T) {

@@ -81,10 +81,10 @@ func (u *uploader) step() time.Duration {
 	unconfirmed, confirmed := u.splitPins(relay)
 	ctx, cancel := context.WithTimeout(u.ctx, stallTimeout)
 	defer cancel()
-	_, isAccepted := u.askRelay(ctx, relay, unconfirmed[:min(len(unconfirmed), uploadBatchCount)], true)
+	_, isAccepted := u.askRelay(ctx, relay, unconfirmed[:min(len(unconfirmed), uploadBatchCount)], queryOffer)
 	// The relays copy the files in this order, so a batch without news is not followed by one with news.
 	for batch := range slices.Chunk(confirmed, uploadBatchCount) {
-		if unpinnedCount, _ := u.askRelay(ctx, relay, batch, false); unpinnedCount == 0 {
+		if unpinnedCount, _ := u.askRelay(ctx, relay, batch, queryQuestion); unpinnedCount == 0 {
 			break
 		}
 	}
@@ -129,11 +129,11 @@ func (u *uploader) splitPins(relay *Peer) (unconfirmed, confirmed []files.Ref) {
 }
 
 // askRelay records the relay's answer. isAccepted is false if there is none, or the relay has no room.
-func (u *uploader) askRelay(ctx context.Context, relay *Peer, refs []files.Ref, isOffer bool) (unpinnedCount int, isAccepted bool) {
+func (u *uploader) askRelay(ctx context.Context, relay *Peer, refs []files.Ref, kind queryKind) (unpinnedCount int, isAccepted bool) {
 	if len(refs) == 0 {
 		return 0, true
 	}
-	answer, err := relay.query(ctx, refs, isOffer)
+	answer, err := relay.query(ctx, refs, kind)
 	if err != nil {
 		return 0, false
 	}
@@ -148,10 +148,11 @@ func (u *uploader) askRelay(ctx context.Context, relay *Peer, refs []files.Ref, 
 		if u.setHolder(ref, relay); answer.ReplicatedBits[i] && !u.needsSecondRelay {
 			replicated = append(replicated, ref)
 		}
-		if isOffer {
+		if kind == queryOffer {
 			u.progressAt = time.Now()
 		}
 	}
 	u.mutex.Unlock()
+	u.host.AnnounceStatus()
 	return u.unpin(replicated...), !answer.IsDiskFull
 }

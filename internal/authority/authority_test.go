@@ -102,10 +102,16 @@ func TestEveryLossOfWriteAccessPassesThroughLeaving(t *testing.T) {
 		f.requireNoError(errors.Join(f.grant("tablet", statement.AccessWrite, "north"), f.grant("tablet", statement.AccessRead, "north")))
 		f.requireRights("tablet", "north", statement.AccessRead, true)
 		f.requireNoError(f.grant("tablet", statement.AccessRead, "south"))
-		f.requireRights("tablet", "north", statement.AccessNone, true)
+		if f.requireRights("tablet", "north", statement.AccessNone, true); !f.getRights("tablet", "north").MayUpload() {
+			t.Error("a writer that has become a reader before its removal may not upload")
+		}
 		f.depart("tablet", "north")
 		f.requireNoError(f.grant("tablet", statement.AccessRead))
 		f.requireRights("tablet", "north", statement.AccessNone, false)
+		if f.requireRights("tablet", "south", statement.AccessNone, true); f.getRights("tablet", "south").MayUpload() {
+			t.Error("a reader may upload while it is leaving")
+		}
+		f.depart("tablet", "south")
 		if f.requireRights("tablet", "south", statement.AccessNone, false); !f.set.IsExcluded("tablet", "south") {
 			t.Error("a former reader is not excluded")
 		}

@@ -16,6 +16,11 @@ type Policy struct {
 	Min, Max time.Duration
 }
 
+// GetNextDelay returns the delay that follows previous, which is 0 before the first failure.
+func (p Policy) GetNextDelay(previous time.Duration) time.Duration {
+	return min(max(2*previous, p.Min), p.Max)
+}
+
 // Backoff is the retry state of one operation. The zero value has no failure, and is due.
 type Backoff struct {
 	delay    time.Duration
@@ -24,7 +29,7 @@ type Backoff struct {
 
 // RecordFailure doubles the delay within policy, and makes the next attempt due that long after now.
 func (b *Backoff) RecordFailure(now time.Time, policy Policy) {
-	b.delay = min(max(2*b.delay, policy.Min), policy.Max)
+	b.delay = policy.GetNextDelay(b.delay)
 	b.deadline = now.Add(b.delay)
 }
 

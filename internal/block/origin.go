@@ -10,7 +10,7 @@ type Origin struct {
 	HashPrefix uint64
 	// Dot is zero if the original has format 1, or if damage has destroyed its dot.
 	Dot Dot
-	// IsAncestor says that the original has format 1, and that the carrier descends from it.
+	// IsAncestor says that the carrier descends from the original, so it only removes versions. Dot is then zero.
 	IsAncestor bool
 }
 
@@ -43,6 +43,14 @@ func DecodeOrigin(encoded *[OriginBytes]byte) *Origin {
 
 // IsCarrier reports whether b repeats the operations of another block under their original versions.
 func (b *Block) IsCarrier() bool { return b.Origin != nil }
+
+// GetOriginalDot returns the dot of the block that has first written the versions of b.
+func (b *Block) GetOriginalDot() Dot {
+	if b.Origin != nil {
+		return b.Origin.Dot
+	}
+	return b.Dot
+}
 
 // MakeCarrier returns a carrier of b, which has hash, without a dot. It omits purges, and returns nil if no operation remains.
 // The carrier of a carrier has the same original.

@@ -1,5 +1,5 @@
 // Package dataset keeps the replicas of a node in line with its statements: it opens those that the node may
-// hold, decides which of them download, and erases one that the node has left, once a relay has its writes.
+// hold, decides which of them download, and erases one that the node has left, once the relays have its writes.
 //
 // It saves no state of its own. Each step follows from the statements and the directories, so after a kill it just starts again.
 package dataset
@@ -25,7 +25,7 @@ type Replica interface {
 	GetProgress() Progress
 	// GetContent fails while the content is unknown, as during a rebuild.
 	GetContent(ctx context.Context) (Content, error)
-	// HandOver returns once a ready relay that is not leaving has every block. In Mode.IsLeaving the replica is then disconnected, and can gain no other.
+	// HandOver returns once two ready relays that are not leaving, or the only one, have all data. In Mode.IsLeaving the replica is then disconnected, and can gain no other.
 	HandOver(ctx context.Context) error
 	// Close ends all calls.
 	Close()

@@ -6,12 +6,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/statement"
 )
 
 // A step that fails, as on a full disk, is repeated after a delay that doubles between these.
-const minRetryDelay, maxRetryDelay = time.Second, 30 * time.Second
+var retryPolicy = backoff.Policy{Min: time.Second, Max: 30 * time.Second}
 
 // plan is what the statements say about this device and one dataset.
 type plan struct {
@@ -83,7 +84,7 @@ func (w *worker) setPlan(next plan) {
 
 func (w *worker) run() {
 	m := w.manager
-	for delay := minRetryDelay; m.ctx.Err() == nil; {
+	for delay := retryPolicy.Min; m.ctx.Err() == nil; {
 		m.mutex.Lock()
 		ctx, current := w.ctx, w.plan
 		m.mutex.Unlock()
@@ -93,9 +94,9 @@ func (w *worker) run() {
 		var retry <-chan time.Time
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Error("cannot open, leave or erase a dataset; retrying", "dataset", w.name, "error", err, "delay", delay)
-			retry, delay = time.After(delay), min(2*delay, maxRetryDelay)
+			retry, delay = time.After(delay), retryPolicy.GetNextDelay(delay)
 		} else {
-			delay = minRetryDelay
+			delay = retryPolicy.Min
 		}
 		w.markApplied(ctx)
 		select {
@@ -202,6 +203,8 @@ func (w *worker) eraseIfUnneeded(ctx context.Context, p plan) (isErased bool, er
 	content, err := w.replica.GetContent(ctx)
 	isNew := content.BlockCount == 1 && w.name != statement.DefaultDataset
 	switch {
+	case ctx.Err() != nil: // A later plan decides. Until then nobody may use a replica that it could erase.
+		return false, ctx.Err()
 	case err != nil:
 		return false, nil //nolint:nilerr // The replica stays, and serves what it can.
 	case isNew && !isDescribed:
@@ -218,8 +221,10 @@ func (w *worker) eraseIfUnneeded(ctx context.Context, p plan) (isErased bool, er
 }
 
 func (w *worker) erase() error {
-	err := w.takeReplica().CloseForErasure()
-	if err == nil {
+	// A dataset that is no longer listed must already refuse calls.
+	w.startTurns(Mode{})
+	err := w.replica.CloseForErasure()
+	if w.takeReplica(); err == nil {
 		err = w.manager.config.Directory.Erase(w.name)
 	}
 	if err != nil {
@@ -230,7 +235,7 @@ func (w *worker) erase() error {
 
 // leave erases before it reports. A directory without rights is therefore never one whose upload is known to be complete.
 func (w *worker) leave(ctx context.Context, p plan) error {
-	w.manager.config.Logger.Info("write access has ended; waiting until a relay has every block", "dataset", w.name)
+	w.manager.config.Logger.Info("access has ended; waiting until the relays have every block", "dataset", w.name)
 	if err := w.replica.HandOver(ctx); err != nil {
 		return err
 	}
@@ -239,6 +244,6 @@ func (w *worker) leave(ctx context.Context, p plan) error {
 			return err
 		}
 	}
-	w.manager.config.Logger.Info("a relay has every block", "dataset", w.name, "erased", w.replica == nil)
+	w.manager.config.Logger.Info("the relays have every block", "dataset", w.name, "erased", w.replica == nil)
 	return w.manager.reportDeparture(w.name, p.rights.LeavingSerial)
 }

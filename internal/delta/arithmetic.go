@@ -33,14 +33,27 @@ func (a *arithmeticCoder) readByte() {
 	a.offset++
 }
 
-// codeBit encodes and returns bit, or returns the decoded one. probability is in (0, probabilityOne).
-func (a *arithmeticCoder) codeBit(bit, probability uint32) uint32 {
+// codeDecision encodes and returns bit, or returns the decoded one. The counter of context predicts it, and learns from it.
+func (c *ColumnCoder) codeDecision(context, bit uint32) uint32 {
+	// A counter that has reached 0 would leave a 1 no range.
+	const minProbability = 4
+	a, state := &c.arithmetic, changeElement(c.counters[:], &c.changedCounters, context)
+	probability := min(max(state.getProbability(), minProbability), probabilityOne-minProbability)
 	middle := a.low + uint32(uint64(a.high-a.low)*uint64(probability)>>probabilityBits)
 	if a.isDecoding {
 		bit = uint32((uint64(a.window)-uint64(middle)-1)>>63) & 1
 	}
 	mask := -bit
 	a.high, a.low = middle&mask|a.high&^mask, a.low&mask|(middle+1)&^mask
+	state.update(int32(mask & (probabilityOne - 1)))
+	if (a.low^a.high)>>24 == 0 {
+		a.shiftBytes()
+	}
+	return bit
+}
+
+// shiftBytes writes or reads the leading bytes that low and high have in common.
+func (a *arithmeticCoder) shiftBytes() {
 	for a.low>>24 == a.high>>24 {
 		if a.isDecoding {
 			a.readByte()
@@ -49,7 +62,6 @@ func (a *arithmeticCoder) codeBit(bit, probability uint32) uint32 {
 		}
 		a.low, a.high = a.low<<8, a.high<<8|0xff
 	}
-	return bit
 }
 
 // finishEncoding adds the one byte that, padded with zeros, is between low and high.

@@ -55,7 +55,7 @@ type shape struct {
 // hasBase says whether the edit has one. A decoder's result overwrites edit.
 func (c *ColumnCoder) CodeEdit(edit Edit, hasBase bool, unixMilliseconds uint64) Edit {
 	if c.IsDecoding() {
-		edit = edit[:0]
+		edit, c.decodedEdit = edit[:0], c.decodedEdit[:0]
 	}
 	c.times.startValue(int64(unixMilliseconds))
 	c.lastText, c.lastRepeat = 0, 0
@@ -74,10 +74,10 @@ func (c *ColumnCoder) CodeEdit(edit Edit, hasBase bool, unixMilliseconds uint64)
 		}
 		if c.Spend(next.countNumberBytes()+len(current.separator)+len(next.scalar)) && c.IsDecoding() {
 			next.separator = current.separatorBytes
-			edit = next.appendTo(edit)
+			c.decodedEdit = next.appendTo(c.decodedEdit)
 		}
 	}
-	return edit
+	return append(edit, c.decodedEdit...)
 }
 
 func (c *ColumnCoder) codeShape(previous *shape, next *instruction) *shape {
@@ -178,7 +178,7 @@ func (c *ColumnCoder) codeNewScalar(s *shape, scalar []byte) (_ []byte, mayRepea
 	case kindTime:
 		layout := c.codeTree(templates.hash+128, toBit(size == len(timePattern))|toBit(size > 0 && scalar[11] == ' ')<<1, 2)
 		if number = c.codeTime(s, number); c.IsDecoding() {
-			if buffer = appendTime(buffer, number, layout&2 != 0); layout&1 == 0 {
+			if buffer = AppendTime(buffer, number, layout&2 != 0); layout&1 == 0 {
 				buffer = buffer[:secondsEnd]
 			}
 		}

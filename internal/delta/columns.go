@@ -36,6 +36,7 @@ type ColumnCoder struct {
 	// lastText identifies the previous text of the value, and lastRepeat does if that was one of its column's first.
 	lastText, lastRepeat uint32
 	scratch              []byte
+	decodedEdit          Edit
 }
 
 // NewColumnEncoder is Dictionary.NewEncoder for one frame of about a megabyte, without a dictionary.
@@ -158,15 +159,6 @@ func (c *ColumnCoder) Spend(size int) bool {
 		c.Failf("the columns are truncated, or exceed their size limit")
 	}
 	return c.err == nil
-}
-
-func (c *ColumnCoder) codeDecision(context, bit uint32) uint32 {
-	// A counter that has reached 0 would leave a 1 no range.
-	const minProbability = 4
-	state := &c.counters[context%uint32(len(c.counters))]
-	bit = c.arithmetic.codeBit(bit, uint32(min(max(state.getProbability(), minProbability), probabilityOne-minProbability)))
-	state.update(int32(bit) * (probabilityOne - 1))
-	return bit
 }
 
 // CodeBool codes a decision. related is any earlier number that helps to predict it.

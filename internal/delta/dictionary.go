@@ -1,9 +1,11 @@
 package delta
 
 import (
+	"bytes"
 	"maps"
 	"sync"
 	"sync/atomic"
+	"weak"
 )
 
 // model is all that a ColumnCoder has learned. Its parts refer to each other by index, so that it can be copied.
@@ -14,6 +16,54 @@ type model struct {
 	columnCount, shapeCount int
 	columnIndexes           map[Field]int
 	shapeIndexes            map[shapeKey]int
+
+	// origin is the dictionary's model that this one has started from. The large tables differ from it only in the changed lines.
+	origin                                                weak.Pointer[model]
+	changedCounters, changedFollowers, changedTextIndexes lineSet
+}
+
+// lineSet has a 1 for each changed one of the equal parts of a table.
+type lineSet [1 << 12]byte
+
+// changeElement returns the element of table for hash, which the caller may modify.
+func changeElement[T any](table []T, changed *lineSet, hash uint32) *T {
+	index := hash % uint32(len(table))
+	changed[index/uint32(len(table)/len(changed))] = 1
+	return &table[index]
+}
+
+func restoreLines[T any](table, original []T, changed *lineSet) {
+	lineSize := len(table) / len(changed)
+	for line := 0; ; line++ {
+		distance := bytes.IndexByte(changed[line:], 1)
+		if distance < 0 {
+			return
+		}
+		line += distance
+		copy(table[line*lineSize:][:lineSize], original[line*lineSize:])
+	}
+}
+
+// resetTo makes m equal to original. A copy of all tables would take ten times as long as the edit of one write.
+func (m *model) resetTo(original *model) {
+	if m.origin.Value() == original {
+		restoreLines(m.counters[:], original.counters[:], &m.changedCounters)
+		restoreLines(m.followers[:], original.followers[:], &m.changedFollowers)
+		restoreLines(m.textIndexes[:], original.textIndexes[:], &m.changedTextIndexes)
+		m.lastNumbers, m.times, m.knownBytes = original.lastNumbers, original.times, original.knownBytes
+	} else {
+		m.modelTables, m.origin, m.columnIndexes, m.shapeIndexes = original.modelTables, weak.Make(original), nil, nil
+	}
+	m.changedCounters, m.changedFollowers, m.changedTextIndexes = lineSet{}, lineSet{}, lineSet{}
+	// The maps only grow.
+	if m.columnIndexes == nil || len(m.columnIndexes) != len(original.columnIndexes) {
+		m.columnIndexes = maps.Clone(original.columnIndexes)
+	}
+	if m.shapeIndexes == nil || len(m.shapeIndexes) != len(original.shapeIndexes) {
+		m.shapeIndexes = maps.Clone(original.shapeIndexes)
+	}
+	m.columnCount = copy(m.columns[:], original.columns[:original.columnCount])
+	m.shapeCount = copy(m.shapes[:], original.shapes[:original.shapeCount])
 }
 
 // modelTables are indexed by hashes. A collision costs bits, and never correctness.
@@ -46,16 +96,12 @@ func (d *Dictionary) NewEncoder(maxItemBytes int) *ColumnCoder {
 	}
 	if d == nil {
 		m.modelTables, m.columnIndexes, m.shapeIndexes = modelTables{}, make(map[Field]int), make(map[shapeKey]int)
-		m.columnCount, m.shapeCount = 0, reservedShapeCount
+		m.columnCount, m.shapeCount, m.origin = 0, reservedShapeCount, weak.Pointer[model]{}
 		for index := range reservedShapeCount {
 			m.shapes[index].hash = uint32(index)
 		}
 	} else {
-		original := d.model
-		m.modelTables = original.modelTables
-		m.columnIndexes, m.shapeIndexes = maps.Clone(original.columnIndexes), maps.Clone(original.shapeIndexes)
-		m.columnCount = copy(m.columns[:], original.columns[:original.columnCount])
-		m.shapeCount = copy(m.shapes[:], original.shapes[:original.shapeCount])
+		m.resetTo(d.model)
 	}
 	return &ColumnCoder{arithmetic: arithmeticCoder{high: 1<<32 - 1}, model: m, remainingBytes: maxItemBytes, maxItemBytes: maxItemBytes}
 }

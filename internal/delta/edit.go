@@ -201,31 +201,31 @@ func (d *Differ) replaceScalar(index int, scalar []byte) {
 }
 
 // AppendValue appends the result of edit on base. It fails if the result has more than maxSize bytes.
-func (d *Differ) AppendValue(buffer, base []byte, edit Edit, maxSize int) ([]byte, error) {
-	d.base = appendTokens(d.base[:0], base)
-	rest, limit, reader := d.base, len(buffer)+maxSize, codec.NewReader(edit)
+func (*Differ) AppendValue(buffer, base []byte, edit Edit, maxSize int) ([]byte, error) {
+	cursor, limit, reader := tokenCursor{text: base, isOpaque: !IsStructured(base)}, len(buffer)+maxSize, codec.NewReader(edit)
 	for reader.Len() > 0 {
 		next := readInstruction(reader)
 		if next.opcode == opcodeDrop {
-			if next.count > uint64(len(rest)) {
-				return nil, ErrWrongBase
+			for range next.count {
+				if cursor.isAtEnd {
+					return nil, ErrWrongBase
+				}
+				cursor.readToken()
 			}
-			rest = rest[next.count:]
 			continue
-		}
-		if next.opcode != opcodeInsert {
-			index := findSeparator(rest, next.separator, next.count)
-			if index < 0 {
-				return nil, ErrWrongBase
-			}
-			buffer, rest = appendText(buffer, rest[:index]), rest[index:]
 		}
 		var old []byte
-		switch next.opcode {
-		case opcodeSeek:
-			continue
-		case opcodeReplace, opcodeSplice:
-			old, rest = rest[0].scalar, rest[1:]
+		if next.opcode != opcodeInsert {
+			copiedStart := cursor.offset
+			if !cursor.seekSeparator(next.separator, next.count) {
+				return nil, ErrWrongBase
+			}
+			if buffer = append(buffer, base[copiedStart:cursor.offset]...); next.opcode == opcodeSeek {
+				continue
+			}
+			if next.opcode != opcodeEnd {
+				_, old = cursor.readToken()
+			}
 		}
 		if next.prefixSize > uint64(len(old)) || next.suffixSize > uint64(len(old))-next.prefixSize {
 			return nil, ErrWrongBase
@@ -234,28 +234,39 @@ func (d *Differ) AppendValue(buffer, base []byte, edit Edit, maxSize int) ([]byt
 		buffer = append(append(buffer, next.scalar...), old[uint64(len(old))-next.suffixSize:]...)
 	}
 	// Each byte of the result is one of base or of edit, so a late check bounds the memory too.
-	if buffer = appendText(buffer, rest); reader.Err() != nil || len(buffer) > limit {
+	if buffer = append(buffer, base[cursor.offset:]...); reader.Err() != nil || len(buffer) > limit {
 		return nil, ErrWrongBase
 	}
 	return buffer, nil
 }
 
-// findSeparator returns the index of the token with separator that follows passedCount others with it, or -1.
-func findSeparator(tokens []token, separator []byte, passedCount uint64) int {
-	for index := range tokens {
-		if bytes.Equal(tokens[index].separator, separator) {
+// tokenCursor reads the result of appendTokens one token at a time, so that the text after the last change is not split.
+type tokenCursor struct {
+	text              []byte
+	offset            int
+	isOpaque, isAtEnd bool
+}
+
+func (c *tokenCursor) readToken() (separator, scalar []byte) {
+	offset, start, end := c.offset, c.offset, len(c.text)
+	if !c.isOpaque {
+		start, end = FindScalar(c.text, offset)
+	}
+	c.offset, c.isAtEnd = end, start == end
+	return c.text[offset:start], c.text[start:end]
+}
+
+// seekSeparator moves to the token with separator that follows passedCount others with it, and reports whether there is one.
+func (c *tokenCursor) seekSeparator(separator []byte, passedCount uint64) bool {
+	for !c.isAtEnd {
+		offset := c.offset
+		if found, _ := c.readToken(); bytes.Equal(found, separator) {
 			if passedCount == 0 {
-				return index
+				c.offset, c.isAtEnd = offset, false
+				return true
 			}
 			passedCount--
 		}
 	}
-	return -1
-}
-
-func appendText(buffer []byte, tokens []token) []byte {
-	for _, copied := range tokens {
-		buffer = append(append(buffer, copied.separator...), copied.scalar...)
-	}
-	return buffer
+	return false
 }

@@ -40,7 +40,7 @@ func classifyScalar(scalar []byte) (kind byte, milliseconds int64, size int) {
 	if len(scalar) < minHexDigits+2 || scalar[0] != '"' || scalar[len(scalar)-1] != '"' {
 		return kindText, 0, 0
 	}
-	if milliseconds, size = parseTime(scalar); size > 0 {
+	if milliseconds, size = ParseTime(scalar); size > 0 {
 		return kindTime, milliseconds, size
 	}
 	isUUID, isHex := len(scalar) == len(uuidPattern), true
@@ -70,8 +70,8 @@ func parseDigits(digits []byte) (number int64, isNumber bool) {
 	return number, true
 }
 
-// parseTime returns a size of 0 unless appendTime gives the same bytes.
-func parseTime(scalar []byte) (milliseconds int64, size int) {
+// ParseTime returns the time that the first size bytes of scalar spell. size is 0 unless AppendTime gives the same bytes.
+func ParseTime(scalar []byte) (milliseconds int64, size int) {
 	if len(scalar) <= secondsEnd || scalar[5] != '-' || scalar[14] != ':' {
 		return 0, 0
 	}
@@ -86,29 +86,32 @@ func parseTime(scalar []byte) (milliseconds int64, size int) {
 		}
 	}
 	var buffer [len(timePattern)]byte
-	if milliseconds < 0 || !bytes.Equal(appendTime(buffer[:0], milliseconds, scalar[11] == ' ')[:size], scalar[:size]) {
+	if milliseconds < 0 || !bytes.Equal(AppendTime(buffer[:0], milliseconds, scalar[11] == ' ')[:size], scalar[:size]) {
 		return 0, 0
 	}
 	return milliseconds, size
 }
 
-// appendTime appends len(timePattern) bytes.
-func appendTime(buffer []byte, milliseconds int64, hasSpace bool) []byte {
+// AppendTime appends an opening quote and a time in UTC, up to its milliseconds.
+func AppendTime(buffer []byte, milliseconds int64, hasSpace bool) []byte {
 	moment := time.UnixMilli(milliseconds).UTC()
 	year, month, day := moment.Date()
 	hour, minute, second := moment.Clock()
-	text := [len(timePattern)]byte([]byte(timePattern))
-	for _, part := range [...]struct{ number, start, end int }{
-		{year, 1, 5}, {int(month), 6, 8}, {day, 9, 11}, {hour, 12, 14}, {minute, 15, 17}, {second, 18, 20}, {int(milliseconds % 1000), 21, 24},
-	} {
-		for index, number := part.end-1, part.number; index >= part.start; index, number = index-1, number/10 {
-			text[index] += byte(number % 10)
-		}
-	}
-	if hasSpace {
+	buffer = append(buffer, timePattern...)
+	text := (*[len(timePattern)]byte)(buffer[len(buffer)-len(timePattern):])
+	putDigits := func(offset int, number uint) { text[offset], text[offset+1] = '0'+byte(number/10), '0'+byte(number%10) }
+	putDigits(1, uint(year)/100%100)
+	putDigits(3, uint(year)%100)
+	putDigits(6, uint(month))
+	putDigits(9, uint(day))
+	putDigits(12, uint(hour))
+	putDigits(15, uint(minute))
+	putDigits(18, uint(second))
+	putDigits(21, uint(milliseconds%1000)/10)
+	if text[23] += byte(milliseconds % 10); hasSpace {
 		text[11] = ' '
 	}
-	return append(buffer, text[:]...)
+	return buffer
 }
 
 // timeUnits are the roundings, in milliseconds, that a time may have.

@@ -76,7 +76,7 @@ func (c *ColumnCoder) findText(l *column, text []byte) int {
 }
 
 func (c *ColumnCoder) getTextIndexes(l *column, text []byte) *[2]uint16 {
-	return &c.textIndexes[(uint32(xxhash.Sum64(text))^l.hash)%uint32(len(c.textIndexes))]
+	return changeElement(c.textIndexes[:], &c.changedTextIndexes, uint32(xxhash.Sum64(text))^l.hash)
 }
 
 func (c *ColumnCoder) indexText(l *column, text []byte, index int) {
@@ -128,7 +128,7 @@ type follower struct {
 // findFollower returns the follower in l of the text that previous identifies.
 func (c *ColumnCoder) findFollower(l *column, previous uint32) *follower {
 	hash := combineHash(l.hash, previous)
-	found := &c.followers[hash%uint32(len(c.followers))]
+	found := changeElement(c.followers[:], &c.changedFollowers, hash)
 	if check := uint16(hash >> 16); found.check != check {
 		*found = follower{check: check}
 	}

@@ -1,6 +1,10 @@
 package delta
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+)
 
 // A token is a scalar of a JSON text, with everything since the previous scalar: punctuation, member names and
 // white space. The tokens of any byte string concatenate to that string, so nothing is validated or normalised.
@@ -42,33 +46,52 @@ func appendTokens(tokens []token, value []byte) []token {
 	if len(value) > 0 && !IsStructured(value) {
 		return append(tokens, token{scalar: value}, token{})
 	}
-	start := 0
-	for offset := 0; offset < len(value); {
-		end, isScalar := offset+1, false
+	for offset := 0; ; {
+		start, end := FindScalar(value, offset)
+		if start == end {
+			return append(tokens, token{separator: value[offset:]})
+		}
+		tokens, offset = append(tokens, token{value[offset:start], value[start:end]}), end
+	}
+}
+
+// FindScalar returns the bounds of the next scalar of a structured value, from the end of the previous one.
+// Both are len(value) if there is none. Stored edits depend on the result.
+func FindScalar(value []byte, offset int) (start, end int) {
+	for ; offset < len(value); offset = end {
+		end = offset + 1
 		switch byteClasses[value[offset]] {
 		case classQuote:
 			end = findStringEnd(value, end)
-			next := skipClass(value, end, classSpace)
-			isScalar = next == len(value) || value[next] != ':'
+			if next := skipClass(value, end, classSpace); next == len(value) || value[next] != ':' {
+				return offset, end
+			}
 		case classOpening:
 			// An empty array or object is a scalar, so that separators do not depend on which of them are empty.
-			if isScalar = end < len(value) && value[end] == value[offset]+']'-'['; isScalar {
-				end++
+			if end < len(value) && value[end] == value[offset]+']'-'[' {
+				return offset, end + 1
 			}
 		case classScalar:
-			end, isScalar = skipClass(value, end, classScalar), true
+			return offset, skipClass(value, end, classScalar)
 		}
-		if isScalar {
-			tokens, start = append(tokens, token{value[start:offset], value[offset:end]}), end
-		}
-		offset = end
 	}
-	return append(tokens, token{separator: value[start:]})
+	return len(value), len(value)
 }
 
 // findStringEnd returns the offset after the closing quote, or len(text) if there is none.
 func findStringEnd(text []byte, offset int) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	for ; offset < len(text); offset++ {
+		// This skips up to the next quote or backslash, eight bytes at a time. The lowest set bit of matches is exact.
+		for offset+8 < len(text) {
+			word := binary.LittleEndian.Uint64(text[offset:])
+			quotes, backslashes := word^'"'*ones, word^'\\'*ones
+			if matches := ((quotes-ones)&^quotes | (backslashes-ones)&^backslashes) & highBits; matches != 0 {
+				offset += bits.TrailingZeros64(matches) / 8
+				break
+			}
+			offset += 8
+		}
 		switch text[offset] {
 		case '"':
 			return offset + 1

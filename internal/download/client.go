@@ -101,7 +101,7 @@ type Host interface {
 	PrefersBlocks() bool
 	// IsDrained reports whether no block can merge any more while the fetches are paused.
 	IsDrained(now time.Time) bool
-	// StartInstallation reports whether it has. Finish, RetryExclusively or RecordFailure then follows.
+	// StartInstallation reports whether it has. Finish, PostponeInstallation, RetryExclusively or RecordFailure then follows.
 	StartInstallation(now time.Time) bool
 }
 
@@ -341,6 +341,9 @@ func (c *Client) RetryExclusively(now time.Time) {
 	c.Request(now, name, c.purpose)
 	c.step, c.sender = StepWaiting, sender
 }
+
+// PostponeInstallation follows one that has changed nothing, and must wait for Host.StartInstallation again.
+func (c *Client) PostponeInstallation() { c.step = StepDraining }
 
 // Finish follows an installation.
 func (c *Client) Finish() {

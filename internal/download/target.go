@@ -12,17 +12,18 @@ type Progress struct {
 	// LocalBlockCount and TargetBlockCount are the merged blocks of the receiver and of the target.
 	LocalBlockCount, TargetBlockCount uint64
 	SavedBytes                        int64
-	// Fraction is the sender's estimate of the part that has arrived, or 0 if it has sent none.
-	Fraction float64
+	// Fraction is the sender's estimate of the part that has arrived, or 0 if it has sent none. LaterBytes of SavedBytes have followed it.
+	Fraction   float64
+	LaterBytes int64
 	// TailBytes has the size of the target's newest 1, 2, 4 and more blocks, as far as the sender stores them.
 	TailBytes []uint64
 }
 
 func (p Progress) estimateRemainingBytes() float64 {
-	if p.Fraction == 0 || p.SavedBytes == 0 {
+	if p.Fraction == 0 || p.SavedBytes <= p.LaterBytes {
 		return selection.UnknownBytes
 	}
-	return float64(p.SavedBytes) * (1 - p.Fraction) / p.Fraction
+	return max(0, float64(p.SavedBytes-p.LaterBytes)/p.Fraction-float64(p.SavedBytes))
 }
 
 // estimateMissingBytes returns the size of the target's blocks that a peer with blockCount lacks, taking those to be the newest.

@@ -35,6 +35,8 @@ type Options struct {
 	Scope   Scope
 	// Priority orders the files that one peer sends, the highest first. Equal ones go in the order of their Fetch.
 	Priority int
+	// IsInterleaved lets the files of one priority that have it advance at the same pace, for a reader that merges them.
+	IsInterleaved bool
 	// Wake may be nil. It is called when an extent is verified or the state changes. It must not block or call the exchange.
 	Wake func()
 }
@@ -43,10 +45,16 @@ type Options struct {
 type Status struct {
 	// ReceivedBytes of the content are verified, among them the first VerifiedPrefix.
 	ReceivedBytes, VerifiedPrefix int64
+	// SavedBytes is the part of ReceivedBytes that is synced. Store.Sync makes the partial file's name durable.
+	SavedBytes int64
+	// ArrivedBytes counts all that peers have sent since the first Fetch, verified or not.
+	ArrivedBytes int64
 	// IsComplete says that the file is durable in its store.
 	IsComplete bool
 	// IsUnavailable says that each connected peer in the scope has refused. The download keeps asking.
 	IsUnavailable bool
+	// IsRefused says that a peer has refused, and that no other one is being asked.
+	IsRefused bool
 	// Err is a failure of the disk, such as a lack of space. The download keeps trying.
 	Err error
 }
@@ -62,11 +70,12 @@ type download struct {
 	partial               *partialFile
 
 	// Exchange.mutex guards the rest.
-	handles  []*Download
-	holders  []string
-	scope    Scope
-	priority int
-	status   Status
+	handles       []*Download
+	holders       []string
+	scope         Scope
+	priority      int
+	isInterleaved bool
+	status        Status
 	// changed is closed at the next change of status. It is nil while nobody waits.
 	changed chan struct{}
 
@@ -79,8 +88,9 @@ type download struct {
 	cursor, unrequestedCount int
 	// generation is raised when the requests in flight become void.
 	generation uint64
-	// unsyncedBytes were written since the last flush.
+	// unsyncedBytes were written since the last flush, the first of them at unsyncedSince.
 	unsyncedBytes int64
+	unsyncedSince time.Time
 
 	// peer is the sender, or nil. refusals has the names of those that were asked in vain since the last retry.
 	peer     *Peer
@@ -119,7 +129,7 @@ func (e *Exchange) Fetch(now time.Time, store *Store, ref Ref, options Options) 
 		return handle, nil
 	}
 	if isNew || options.Priority > d.priority {
-		d.priority = options.Priority
+		d.priority, d.isInterleaved = options.Priority, options.IsInterleaved
 		e.enqueue(d)
 	}
 	for _, name := range options.Holders {
@@ -136,7 +146,7 @@ func (e *Exchange) openDownload(store *Store, ref Ref) (d *download, err error) 
 	d = &download{exchange: e, refusals: make(map[string]bool)}
 	if store.Has(ref) {
 		d.isComplete.Store(true)
-		d.status = Status{ReceivedBytes: ref.Size, VerifiedPrefix: ref.Size, IsComplete: true}
+		d.status = Status{ReceivedBytes: ref.Size, VerifiedPrefix: ref.Size, SavedBytes: ref.Size, IsComplete: true}
 		d.file, err = store.Open(ref)
 		return d, err
 	}
@@ -147,6 +157,10 @@ func (e *Exchange) openDownload(store *Store, ref Ref) (d *download, err error) 
 	d.file, d.resumeOffset = d.partial.File, d.partial.getResumeOffset()
 	d.partial.isSynced = make([]bool, len(isVerified))
 	d.resetSegments(isVerified)
+	// A process that was killed may not have synced what it wrote.
+	if d.status.ReceivedBytes > 0 && d.file.file.Sync() == nil {
+		d.status.SavedBytes, d.partial.isSynced = d.status.ReceivedBytes, isVerified
+	}
 	d.status.Err = d.admitRest()
 	return d, nil
 }
@@ -209,13 +223,24 @@ func (d *download) rewind() {
 	}
 }
 
-// takeRange returns the next range to request. It lies within one segment, and is empty if there is none.
+// hasRange reports whether takeRange would return one.
+func (d *download) hasRange() bool { return d.nextOffset != noOffset || d.unrequestedCount > 0 }
+
+// precedes reports whether d gets the next range instead of other, which is earlier in Exchange.downloads.
+// That is the file with the smaller requested share. A reader needs the first extent of each before any other.
+func (d *download) precedes(other *download) bool {
+	getShare := func(d *download) float64 {
+		extentCount := len(d.isRequested) - 1
+		return float64(max(0, extentCount-d.unrequestedCount)) / float64(extentCount)
+	}
+	return d.isInterleaved && other.isInterleaved && d.priority == other.priority && other.nextOffset == noOffset &&
+		(d.nextOffset != noOffset || getShare(d) < getShare(other))
+}
+
+// takeRange returns the next range to request. It lies within one segment, and needs hasRange.
 func (d *download) takeRange(maxBytes int64) (offset, length int64) {
 	ref := d.file.ref
 	if d.nextOffset == noOffset {
-		if d.unrequestedCount == 0 {
-			return 0, 0
-		}
 		segment := ref.getListSegment()
 		for d.isRequested[segment] {
 			segment = d.cursor % ref.getListSegment()
@@ -250,7 +275,9 @@ func (d *download) notify() {
 func (h *Download) GetStatus() Status {
 	h.shared.exchange.mutex.Lock()
 	defer h.shared.exchange.mutex.Unlock()
-	return h.shared.status
+	status := h.shared.status
+	status.IsRefused = h.shared.needsPeer() && len(h.shared.refusals) > 0
+	return status
 }
 
 // AddHolder records that the peer name has the file now, even if it has refused it. It does not use the disk.

@@ -11,8 +11,8 @@ import (
 	"github.com/norvane/dagkv/internal/selection"
 )
 
-// syncBytes is how much a download writes between two fsyncs. It bounds what a power loss costs, and what an fsync of the log may wait for.
-const syncBytes = 8 << 20
+// A download is synced after syncBytes or syncInterval. They bound what a power loss costs, and what an fsync of the log may wait for.
+const syncBytes, syncInterval = 8 << 20, time.Second
 
 // Exchange has the downloads and the peers of one replica. It is safe for concurrent use.
 type Exchange struct {
@@ -122,7 +122,8 @@ func (d *download) needsFlush(now time.Time) bool {
 	if d.status.Err != nil {
 		return d.retry.IsDue(now)
 	}
-	return d.missingCount == 0 || d.unsyncedBytes >= syncBytes
+	return d.missingCount == 0 || d.unsyncedBytes >= syncBytes ||
+		d.status.ReceivedBytes > d.status.SavedBytes && now.Sub(d.unsyncedSince).Abs() >= syncInterval
 }
 
 func (d *download) flush(now time.Time) {
@@ -137,7 +138,8 @@ func (d *download) flush(now time.Time) {
 	d.unsyncedBytes = 0
 	e.mutex.Unlock()
 	err := d.file.file.Sync()
-	if err != nil {
+	isSynced := err == nil
+	if !isSynced {
 		d.discardUnsynced()
 	} else if d.partial.isSynced = isVerified; hasAllBytes {
 		err = d.partial.commit()
@@ -146,6 +148,10 @@ func (d *download) flush(now time.Time) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if isSynced {
+		d.status.SavedBytes = status.ReceivedBytes
+		d.notify()
+	}
 	switch {
 	case err != nil:
 		d.recordDiskError(now, err)

@@ -111,16 +111,22 @@ func (p *Peer) TakeRequests(now time.Time) (frames [][]byte) {
 	if p.config.LinkName == e.lastLinkName && e.lastWindow.updatedAt.After(p.window.updatedAt) && len(p.requested) == 0 {
 		p.window = e.lastWindow
 	}
-	for _, d := range e.downloads {
-		for d.peer == p && p.hasRoom(now) {
-			offset, length := d.takeRange(min(ExtentBytes, p.window.getSize(now)/rangesPerWindow))
-			if length == 0 {
-				break
+	for len(p.requested) < maxRequestCount {
+		var next *download
+		for _, d := range e.downloads {
+			if d.peer == p && d.hasRange() && (next == nil || d.precedes(next)) {
+				if next = d; !d.isInterleaved {
+					break
+				}
 			}
-			p.flightBytes += length
-			p.requested = append(p.requested, request{d, d.generation, offset, length, now, p.flightBytes})
-			frames = append(frames, wire.Encode(makeRequest(d.file.ref, offset, length)))
 		}
+		if next == nil || !p.hasRoom(now) && (!next.isInterleaved || p.window.isMeasured(now) || p.flightBytes >= initialInterleavedBytes) {
+			break
+		}
+		offset, length := next.takeRange(min(ExtentBytes, p.window.getSize(now)/rangesPerWindow))
+		p.flightBytes += length
+		p.requested = append(p.requested, request{next, next.generation, offset, length, now, p.flightBytes})
+		frames = append(frames, wire.Encode(makeRequest(next.file.ref, offset, length)))
 	}
 	return frames
 }
@@ -202,7 +208,11 @@ func (d *download) storeData(now time.Time, p *Peer, r request, data []byte) {
 	result, err := d.partial.write(p.config.Name, r.offset, data)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if d.unsyncedBytes == 0 {
+		d.unsyncedSince = now
+	}
 	d.resumeOffset, d.unsyncedBytes = d.partial.getResumeOffset(), d.unsyncedBytes+int64(len(data))
+	d.status.ArrivedBytes += int64(len(data))
 	switch {
 	case err != nil:
 		d.recordDiskError(now, err)

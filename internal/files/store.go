@@ -233,6 +233,14 @@ func (w *Writer) Write(data []byte) (count int, err error) {
 	return count, w.err
 }
 
+// ReadAt reads what has been written, so that a Writer that ends with Abort can serve as a temporary file.
+func (w *Writer) ReadAt(buffer []byte, offset int64) (int, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
+	return w.file.ReadAt(buffer, offset)
+}
+
 // Sync does the slow part of Commit in advance.
 func (w *Writer) Sync() error {
 	if w.err == nil {

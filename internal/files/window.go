@@ -5,6 +5,8 @@ import "time"
 const (
 	// minWindowBytes takes a quarter of a second at 1 Mbit/s.
 	minWindowBytes = 32 << 10
+	// initialInterleavedBytes is the first window of layers, which have the link to themselves. It is that of a fetch.
+	initialInterleavedBytes = 128 << 10
 	// maxWindowBytes fills 100 Mbit/s at a round trip of 300 ms.
 	maxWindowBytes = 4 << 20
 	// minQueueDelay is how long the bytes of files may queue on a link, where they delay every block, if the round trip is shorter.
@@ -24,8 +26,10 @@ type window struct {
 	updatedAt time.Time
 }
 
+func (w *window) isMeasured(now time.Time) bool { return now.Sub(w.updatedAt) <= windowLifetime }
+
 func (w *window) getSize(now time.Time) int64 {
-	if now.Sub(w.updatedAt) > windowLifetime {
+	if !w.isMeasured(now) {
 		return minWindowBytes
 	}
 	return w.sizeBytes

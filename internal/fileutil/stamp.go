@@ -13,6 +13,8 @@ type Stamp struct {
 	BirthNanos, ChangeNanos int64
 	// LacksBirthTime says that BirthNanos is the modification time, which a copy can preserve.
 	LacksBirthTime bool
+	// Generation differs between the files that have had one Inode. It is 0 if it is unknown, or if there is a birth time.
+	Generation uint32
 }
 
 // ReadIdentity returns a text that differs for a copy of the file at path, and that
@@ -31,10 +33,10 @@ func ReadIdentity(path string) (string, error) {
 // IsSameFile reports whether later is the stamp of the file that s was read from, rather than that of a copy.
 //
 // A copy has a new change time, and a new inode or birth time. The original keeps one of these: chmod and chown set only the
-// change time, and a remount of FAT, exFAT or FUSE only renumbers inodes. Without a birth time the inode proves
+// change time, and a remount of FAT, exFAT or FUSE only renumbers inodes. Without a birth time or a generation the inode proves
 // nothing, since a copy can receive the freed inode of its original. A chmod or chown then counts as a copy.
 func (s Stamp) IsSameFile(later Stamp) bool {
-	isSameInode := s.Inode == later.Inode && !later.LacksBirthTime
+	isSameInode := s.Inode == later.Inode && (!later.LacksBirthTime || s.Generation != 0 && s.Generation == later.Generation)
 	return isSameTime(s.BirthNanos, later.BirthNanos) && (isSameInode || s.ChangeNanos != 0 && isSameTime(s.ChangeNanos, later.ChangeNanos))
 }
 

@@ -147,7 +147,7 @@ func (s *Server) recordFleetHistory(ctx context.Context) {
 func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
 	counts := map[dagkv.Condition]float64{}
 	var relayCount float64
-	var maxLagBlocks, offlineUnreplicatedBlocks uint64
+	var maxLagBlocks, offlineUnreplicatedBlocks, offlineAttachmentBytes uint64
 	for i := range devices {
 		device := &devices[i]
 		counts[device.Condition]++
@@ -160,6 +160,7 @@ func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
 			maxLagBlocks = max(maxLagBlocks, device.LagBlocks)
 		default:
 			offlineUnreplicatedBlocks += device.UnreplicatedBlocks
+			offlineAttachmentBytes += device.UnreplicatedAttachmentBytes
 		}
 	}
 	for _, condition := range fleetview.Conditions {
@@ -168,4 +169,5 @@ func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
 	emit("fleet_relays", "Relays of the fleet that are not revoked, including this one.", relayCount, nil)
 	emit("fleet_max_lag_blocks", "Greatest lag of a connected device in the fleet.", float64(maxLagBlocks), nil)
 	emit("fleet_offline_unreplicated_blocks", "Writes whose only copy is on an offline device.", float64(offlineUnreplicatedBlocks), nil)
+	emit("fleet_offline_unreplicated_attachment_bytes", "Attachments whose only copy is on an offline device.", float64(offlineAttachmentBytes), nil)
 }

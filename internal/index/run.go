@@ -27,6 +27,8 @@ const yieldBytes = 64 << 10
 type Run struct {
 	// ChangesReads marks a run whose content the log does not have. If it is committed and not durable, reads fail until it is.
 	ChangesReads bool
+	// IsCompressed compresses every key space. Otherwise only values are, since a checkpoint must be fast and is soon compacted.
+	IsCompressed bool
 
 	db     *DB
 	name   string
@@ -86,7 +88,7 @@ func (r *Run) startTable(prefix byte) error {
 		return err
 	}
 	options := r.db.options.MakeWriterOptions(0, r.db.db.TableFormat())
-	if prefix != ValuePrefix {
+	if prefix != ValuePrefix && !r.IsCompressed {
 		options.Compression = sstable.NoCompression
 	}
 	r.paths, r.prefix = append(r.paths, path), prefix

@@ -134,6 +134,14 @@ func (s *scheduler) recordRun(maxDepth int) {
 	signal(s.wake)
 }
 
+// ExtendBurst makes compactions wait as after a run, since the next one is being prepared.
+func (d *DB) ExtendBurst() {
+	if s := d.scheduler; s != nil {
+		last := s.burst.Load()
+		s.burst.CompareAndSwap(last, &burst{time.Now(), last.maxDepth})
+	}
+}
+
 func (s *scheduler) close() {
 	s.closing.Store(true)
 	close(s.stop)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,7 +37,7 @@ func (j *Journal) Reserve(p *pack.Pack, maxSpareBytes int64) error {
 	if err := j.saveAdoption(); err != nil {
 		return err
 	}
-	size := estimateFrameBytes(p)
+	size := EstimateFrameBytes(p)
 	j.fileMutex.Lock()
 	defer j.fileMutex.Unlock()
 	if len(j.writers) == 0 || j.reservedBytes+size > j.writers[len(j.writers)-1].halfBytes {
@@ -147,9 +148,14 @@ func (j *Journal) writePending() error {
 		if len(j.writers) == 0 {
 			size := 0
 			for _, p := range pending {
-				size += estimateFrameBytes(p)
+				size += EstimateFrameBytes(p)
 			}
-			if err := j.createSegment(max(estimateFrameBytes(pending[0]), min(size, maxHalfBytes)), size); err != nil {
+			halfBytes := max(EstimateFrameBytes(pending[0]), min(size, maxHalfBytes))
+			// An attempt that cannot fit would take all free space for a moment, at each retry.
+			if usage, err := j.fileSystem.GetDiskUsage(j.directory); err == nil && usage.TotalBytes > 0 && usage.AvailBytes < 2*uint64(halfBytes) {
+				return fmt.Errorf("a journal segment needs %d bytes, and %d are free: %w", 2*halfBytes, usage.AvailBytes, syscall.ENOSPC)
+			}
+			if err := j.createSegment(halfBytes, size); err != nil {
 				return err
 			}
 			j.reservedBytes = size

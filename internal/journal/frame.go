@@ -19,13 +19,13 @@ const (
 
 // encodeFrame returns a frame without a checksum, and the digest that placeFrame needs.
 func encodeFrame(p *pack.Pack) (frame []byte, digest uint64) {
-	frame = append(p.AppendHeader(make([]byte, framePrefixBytes, estimateFrameBytes(p))), p.Payload...)
+	frame = append(p.AppendHeader(make([]byte, framePrefixBytes, EstimateFrameBytes(p))), p.Payload...)
 	binary.LittleEndian.PutUint32(frame[copy(frame, frameMagic):], uint32(len(frame)-framePrefixBytes))
 	return frame, xxhash.Sum64(frame[framePrefixBytes:])
 }
 
-// estimateFrameBytes returns an upper bound of the size of the frame of p.
-func estimateFrameBytes(p *pack.Pack) int {
+// EstimateFrameBytes returns an upper bound of the size of the frame of p.
+func EstimateFrameBytes(p *pack.Pack) int {
 	const maxCountBytes = 48
 	return framePrefixBytes + maxCountBytes + len(p.Table)*pack.ExternalBytes + len(p.Links) + len(p.Payload)
 }

@@ -509,3 +509,30 @@ func TestBackupHasTheBlocksAndConfirmations(t *testing.T) {
 	requireStored(t, restored, c.refs[:3])
 	requireCounts(t, restored, 1, 3)
 }
+
+// smallDisk reports availableBytes, and counts the files that are created.
+type smallDisk struct {
+	vfs.FS
+	availableBytes uint64
+	createdCount   int
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: d.availableBytes}, nil
+}
+
+func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	d.createdCount++
+	return d.FS.Create(name, category)
+}
+
+func TestPendingBlocksThatDoNotFitTakeNoSpaceAndGoOnceConfirmed(t *testing.T) {
+	disk, c := &smallDisk{FS: vfs.NewMem(), availableBytes: 10_000}, &chain{}
+	j := openJournal(t, disk)
+	j.Add(c.buildPack(t, 1<<40, 10, 10_000))
+	disk.createdCount = 0
+	if err := j.Sync(); !errors.Is(err, syscall.ENOSPC) || disk.createdCount > 0 {
+		t.Fatalf("Sync = %v after %d new files, expected ENOSPC and none", err, disk.createdCount)
+	}
+	requireNoError(t, errors.Join(j.Trim(10), j.Sync()))
+}

@@ -52,7 +52,22 @@ func (j *Journal) Erase(end uint64) error {
 	return j.saveRecord()
 }
 
+// dropPending forgets the blocks up to the number end that Sync has failed to store, so that it needs no room for them.
+func (j *Journal) dropPending(end uint64) {
+	if len(j.listPending()) == 0 {
+		return
+	}
+	j.fileMutex.Lock()
+	defer j.fileMutex.Unlock()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for len(j.pending) > 0 && len(j.writers) == 0 && j.findNumber(getLastRef(j.pending[0]).Dot) <= end {
+		j.removedEnd, j.pending = max(j.removedEnd, j.findNumber(getLastRef(j.pending[0]).Dot)), j.pending[1:]
+	}
+}
+
 func (j *Journal) trim(end uint64, includesOpen bool) error {
+	j.dropPending(end)
 	if removable, _ := j.listRemovable(end, includesOpen); len(removable) == 0 {
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/net/ipv6"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/topology"
@@ -70,7 +71,7 @@ func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 			for _, network := range selectQueriedNetworks(networks) {
 				o.discoverMDNS(ctx, network)
 			}
-			nextQueryTime, interval = time.Now().Add(interval), min(2*interval, maxMDNSInterval)
+			nextQueryTime, interval = time.Now().Add(interval), backoff.Policy{Max: maxMDNSInterval}.GetNextDelay(interval)
 		}
 		if len(networks) == 0 || !sleep(ctx, firstMDNSInterval) || !slices.Equal(o.listMDNSNetworks(listener.IP), networks) {
 			return

@@ -19,6 +19,8 @@ type peerAccess uint8
 
 const (
 	peerRefused peerAccess = iota
+	// peerAsks is a reader that is leaving.
+	peerAsks
 	peerReads
 	peerUploads
 )
@@ -33,6 +35,8 @@ func (m *Mesh) getAccess(peer *identity.Device) peerAccess {
 	switch rights := m.overlay.config.Statements.Set.GetRights(device, m.config.Dataset); {
 	case m.config.Dataset == fleetDataset, rights.MayUpload(), rights.MayConnect() && device.IsRelay:
 		return peerUploads
+	case rights.IsLeavingReader:
+		return peerAsks
 	case rights.MayConnect():
 		return peerReads
 	}

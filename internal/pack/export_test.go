@@ -19,7 +19,11 @@ var EncodePayloads = encodePayloads
 // DecodePayloads decodes the result of EncodePayloads without headers.
 func DecodePayloads(dictionary *Dictionary, payloads [][]byte) (packs []*Edited, err error) {
 	var decoder segmentDecoder
-	defer func() { decoder.coder.Release() }()
+	defer func() {
+		if decoder.coder.ColumnCoder != nil {
+			decoder.coder.Release()
+		}
+	}()
 	for index := 0; index < len(payloads) && err == nil; index++ {
 		var decoded *Edited
 		decoded, err = decoder.decodePayload(dictionary, index, payloads[index])

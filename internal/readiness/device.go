@@ -10,6 +10,9 @@ import (
 // MaxTextBytes limits each string of a Device.
 const MaxTextBytes = 64
 
+// attachmentMarker cannot begin encoded rows, whose owner has a name.
+const attachmentMarker = 0
+
 // Device is one record of the table.
 type Device struct {
 	Name    string
@@ -41,6 +44,8 @@ type OwnHealth struct {
 	// AwaitedCount counts the devices that delay its readiness. AwaitedNames has the first of them.
 	AwaitedCount uint64
 	AwaitedNames [3]string
+	// UnreplicatedAttachmentBytes is the content that no other relay is known to have.
+	UnreplicatedAttachmentBytes uint64
 }
 
 // SetAwaited takes the result of Machine.ListAwaited.
@@ -129,7 +134,7 @@ func (d *Device) Encode() []byte {
 	data = codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact))
 	data = codec.AppendUints(data, report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
 	data = codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked)
-	hasEnd := report.AwaitedCount > 0 || len(d.Rows.Rows) > 0
+	hasEnd := report.AwaitedCount > 0 || report.UnreplicatedAttachmentBytes > 0 || len(d.Rows.Rows) > 0
 	if position := report.Position; d.WasRelay || position != (Position{}) || hasEnd {
 		// The position is usually near the mark, which makes these numbers short.
 		data = codec.AppendUints(codec.AppendBool(data, d.WasRelay), position.RunID^d.Mark.RunID, position.Epoch^d.Mark.Epoch, position.MergedCount^d.Mark.MergedCount)
@@ -139,6 +144,9 @@ func (d *Device) Encode() []byte {
 		for _, name := range report.ListAwaited() {
 			data = appendText(data, name)
 		}
+	}
+	if report.UnreplicatedAttachmentBytes > 0 {
+		data = codec.AppendUints(data, attachmentMarker, report.UnreplicatedAttachmentBytes)
 	}
 	if len(d.Rows.Rows) > 0 {
 		data = d.Rows.AppendEncoding(data)
@@ -173,6 +181,9 @@ func DecodeDevice(data []byte) (Device, error) {
 		for index := range report.ListAwaited() {
 			report.AwaitedNames[index] = readText(reader)
 		}
+	}
+	if reader.Len() > 0 && data[len(data)-reader.Len()] == attachmentMarker {
+		_, report.UnreplicatedAttachmentBytes = reader.Uint(), reader.Uint()
 	}
 	if reader.Len() > 0 {
 		device.Rows = ReadDeviceRows(reader)

@@ -279,7 +279,7 @@ func TestRelayThatIsOnlyNamedIsNotBelowAnyCount(t *testing.T) {
 }
 
 func FuzzDecodeDevice(f *testing.F) {
-	condition := Condition{OwnHealth{"uploading", true, 4, [3]string{"a", "b", "c"}}, "v2", startTime, true, 3, 2, 1, Position{6, 5, 4}}
+	condition := Condition{OwnHealth{"uploading", true, 4, [3]string{"a", "b", "c"}, 7}, "v2", startTime, true, 3, 2, 1, Position{6, 5, 4}}
 	f.Add((&Device{"tablet", true, true, servedMark, Report{9, "relay", true, condition}, makeRows("tablet", 1, "peer")}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		device, err := DecodeDevice(data)

@@ -22,7 +22,7 @@ import (
 )
 
 // Format is the version of the chunk encoding and of a download's directory.
-const Format = 3
+const Format = 4
 
 // Limits of one chunk.
 const (
@@ -58,6 +58,7 @@ const (
 	columnNameTime           // per name and floor, the newest first: difference to the previous time
 	columnNameCheck          // per name and floor
 	columnOrigin             // per carried version
+	columnGroup              // per version with groups of short names
 	columnCount
 )
 
@@ -89,8 +90,6 @@ type Chunk struct {
 	Interval
 	isPartial bool
 	Versions  []store.SnapshotVersion
-	// edits stand for the values of some Versions until Download.Add.
-	edits []valueEdit
 	// coderError says that an intact compact chunk does not decode to its versions, so it has none. Download.Add then falls back to plain chunks.
 	coderError error
 	encoded    []byte
@@ -106,14 +105,9 @@ type chunkBuilder struct {
 	dots      []block.Dot
 	lastKey   []byte
 	last      block.Version
-	// origins has each content, and floor follows the last position that is taken to be in the base. Both stay on the sender.
-	origins []origin
-	floor   uint64
-
-	// isCompact allows the compact form. structuredBytes counts the values that it shrinks, and bases has the base of a version by its index.
-	isCompact                  bool
-	structuredBytes, baseBytes int
-	bases                      map[int][]byte
+	// isCompact allows the compact form. structuredBytes counts the values that it shrinks.
+	isCompact       bool
+	structuredBytes int
 }
 
 func (b *chunkBuilder) computeSize() (size int) {
@@ -168,7 +162,7 @@ func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendNameColumns
 // encodeBody uses the compact form where that is allowed, and smaller.
 func (b *chunkBuilder) encodeBody() []byte {
 	var compact []byte
-	if !b.isPartial && 2*(b.structuredBytes+b.baseBytes) > len(b.columns[columnValue]) {
+	if !b.isPartial && 2*b.structuredBytes > len(b.columns[columnValue]) {
 		compact = b.encodeCompact()
 	}
 	if compact != nil && float64(len(compact)) <= maxEstimatedRatio*float64(b.estimatePlainSize()) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/names"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -20,17 +21,14 @@ func makeChunks() (chunks [][]byte) {
 		builder := chunkBuilder{interval: Interval{After: []byte("a"), Through: []byte(through)}, isPartial: through == "b"}
 		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 1, HashPrefix: 2}})
 		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 3}, Dot: dot, Content: &store.Content{Author: []byte("a"), Value: make([]byte, 500)}})
-		names := &store.NameSet{Names: []store.Name{{Time: 2, Check: 5}, {Time: 3}}, Floor: store.Name{Time: 1, Check: 4}}
-		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 4}, Dot: dot, Origin: block.Dot{Writer: 3 << 50, Sequence: 1}, Names: names})
+		set := &store.NameSet{Names: []store.Name{{Time: 2, Check: 5}, {Time: 3}}, Floor: store.Name{Time: 1, Check: 4}, Groups: []names.Group{{EndTime: 4, Shorts: []names.Short{6, 7}}}}
+		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 4}, Dot: dot, Origin: block.Dot{Writer: 3 << 50, Sequence: 1}, Names: set})
 		chunks = append(chunks, builder.encode())
 	}
 	compact := chunkBuilder{isCompact: true}
-	for _, key := range []string{"edited", "whole"} {
+	for _, key := range []string{"first", "second"} {
 		value := []byte(`{"at":"2026-03-02T06:00:00Z","count":1234,"text":"` + strings.Repeat(key, 20) + `"}`)
 		compact.addVersion(store.SnapshotVersion{Key: []byte(key), Version: block.Version{Time: 3}, Dot: dot, Content: &store.Content{Value: value}})
-		if key == "edited" {
-			compact.addBase(0, bytes.Replace(value, []byte("1234"), []byte("1"), 1))
-		}
 	}
 	chunks = append(chunks, appendDigest(compact.appendNameColumns(compact.encodeCompact())))
 	context := contextChunk{through: lastWriter, entries: []store.ContextEntry{{Writer: dot.Writer, Count: 7, Check: 9}}}

@@ -16,8 +16,7 @@ import (
 )
 
 // A compact chunk has the versions of a chunk of keys in a delta.ColumnCoder. It needs no other chunk and no
-// dictionary, and ends with a checksum of those versions. A value may be an edit of one that the receiver has, with a
-// checksum of the result. See journal/state-encoding.md.
+// dictionary, and ends with a checksum of those versions. See journal/state-encoding.md.
 const (
 	// A compact chunk takes compactFactor times the structured values of a plain one, and is still smaller.
 	compactFactor = 4
@@ -29,8 +28,6 @@ const (
 	maxCompactRatio = 0.9
 	// The plain size is estimated from 1/plainSampleDivisor of the values. A compact chunk within maxEstimatedRatio of that is not compared exactly.
 	plainSampleDivisor, maxEstimatedRatio = 16, 0.65
-	// maxTriedBases limits the live versions of a key to which a receiver applies an edit.
-	maxTriedBases = 8
 )
 
 const (
@@ -44,7 +41,6 @@ const (
 	fieldSameWriter
 	fieldWriter
 	fieldSequence
-	fieldHasBase
 )
 
 func isStructured(value []byte) bool {
@@ -55,17 +51,6 @@ func isStructured(value []byte) bool {
 func hasManyFields(value []byte) bool {
 	const maxMeanFieldBytes = 128
 	return isStructured(value) && len(value) <= maxMeanFieldBytes*(1+bytes.Count(value, []byte{','}))
-}
-
-// isWorthEditing reports whether an edit saves more than its checksum and the read of its base cost.
-func isWorthEditing(editSize, valueSize int) bool { return editSize+16 < valueSize*3/4 }
-
-// valueEdit is the value of the version at index of a chunk. checksum is that of the result, if hasBase is set.
-type valueEdit struct {
-	index    int
-	edit     delta.Edit
-	hasBase  bool
-	checksum uint64
 }
 
 // versionCoder describes the format of a version for both directions.
@@ -80,21 +65,17 @@ type versionCoder struct {
 }
 
 // addToChecksum takes each version as the sender has read it, or as the receiver has decoded it.
-func (c *versionCoder) addToChecksum(version *store.SnapshotVersion, value *valueEdit) {
+func (c *versionCoder) addToChecksum(version *store.SnapshotVersion) {
 	buffer := codec.AppendUints(c.buffer[:0], c.checksum, uint64(version.Dot.Writer), version.Dot.Sequence)
 	buffer = codec.AppendBool(version.Version.Append(codec.AppendBytes(buffer, version.Key)), version.Deleted)
 	if content := version.Content; content != nil {
-		valueChecksum := value.checksum
-		if !value.hasBase {
-			valueChecksum = xxhash.Sum64(content.Value)
-		}
-		buffer = codec.AppendUints(codec.AppendBytes(buffer, content.Author), valueChecksum)
+		buffer = codec.AppendUints(codec.AppendBytes(buffer, content.Author), xxhash.Sum64(content.Value))
 	}
 	c.checksum, c.buffer = xxhash.Sum64(buffer), buffer
 }
 
-// codeVersion codes version, except that value stands for its value.
-func (c *versionCoder) codeVersion(version *store.SnapshotVersion, value *valueEdit) {
+// codeVersion codes version, except that value, an edit of the empty one, stands for its value.
+func (c *versionCoder) codeVersion(version *store.SnapshotVersion, value *delta.Edit) {
 	version.Key = c.codeKey(version.Key)
 	version.Deleted = c.CodeBool(fieldDeleted, 0, version.Deleted)
 	previousTime := c.previous.Version.Time
@@ -106,11 +87,7 @@ func (c *versionCoder) codeVersion(version *store.SnapshotVersion, value *valueE
 			version.Content = new(store.Content)
 		}
 		version.Content.Author, authorNumber = c.CodeText(fieldAuthor, version.Content.Author)
-		value.hasBase = c.CodeBool(fieldHasBase, 0, value.hasBase)
-		if value.hasBase {
-			value.checksum = c.CodeBits(value.checksum, 64)
-		}
-		value.edit = c.CodeEdit(value.edit, value.hasBase, version.Version.Time)
+		*value = c.CodeEdit(*value, false, version.Version.Time)
 	}
 	version.Dot = c.codeDot(version.Dot, authorNumber)
 	c.previous = *version
@@ -146,16 +123,6 @@ func (c *versionCoder) codeDot(dot block.Dot, authorNumber uint32) block.Dot {
 	return last
 }
 
-// addBase makes base that of the versions from index first on.
-func (b *chunkBuilder) addBase(first int, base []byte) {
-	for index := first; index < len(b.dots) && base != nil && b.baseBytes < maxCompactBytes; index++ {
-		if b.bases == nil {
-			b.bases = make(map[int][]byte)
-		}
-		b.bases[index], b.baseBytes = base, b.baseBytes+len(base)
-	}
-}
-
 // encodeCompact returns the body of the compact form, or nil if the versions exceed its limits.
 func (b *chunkBuilder) encodeCompact() []byte {
 	if b.computeSize() > maxCompactBytes {
@@ -171,13 +138,13 @@ func (b *chunkBuilder) encodeCompact() []byte {
 	}
 	coder := versionCoder{ColumnCoder: delta.NewColumnEncoder(maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
 	var differ delta.Differ
-	var value valueEdit
+	var value delta.Edit
 	size := len(b.columns[columnValue])
-	for index, version := range expected.Versions {
+	for _, version := range expected.Versions {
 		if size += len(version.Key); version.Content != nil {
-			value.computeEdit(&differ, b.bases[index], version.Content.Value)
+			value = differ.AppendEdit(value[:0], nil, version.Content.Value)
 		}
-		coder.addToChecksum(&version, &value)
+		coder.addToChecksum(&version)
 		coder.codeVersion(&version, &value)
 	}
 	data, err := coder.Finish()
@@ -196,43 +163,21 @@ func (b *chunkBuilder) estimatePlainSize() int {
 	return plainSampleDivisor * len(pack.AppendCompressed(nil, values[:len(values)/plainSampleDivisor]))
 }
 
-func (v *valueEdit) computeEdit(differ *delta.Differ, base, value []byte) {
-	v.hasBase = len(base) > 0 && isStructured(value)
-	if v.hasBase {
-		v.edit, v.checksum = differ.AppendEdit(v.edit[:0], base, value), xxhash.Sum64(value)
-		v.hasBase = isWorthEditing(len(v.edit), len(value))
-	}
-	if !v.hasBase {
-		v.edit = differ.AppendEdit(v.edit[:0], nil, value)
-	}
-}
-
-// apply reports whether base is the right one.
-func (v *valueEdit) apply(differ *delta.Differ, base []byte) (value []byte, isCorrect bool) {
-	value, err := differ.AppendValue(make([]byte, 0, len(base)+len(v.edit)), base, v.edit, maxStructuredBytes)
-	return value, err == nil && xxhash.Sum64(value) == v.checksum
-}
-
-// readCompactKeys leaves the values that have a base empty, and lists them in c.edits.
 func (c *Chunk) readCompactKeys(reader *codec.Reader) error {
 	c.readHeader(reader)
 	coder := versionCoder{ColumnCoder: delta.NewColumnDecoder(reader.Bytes(), maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
 	var differ delta.Differ
-	var value valueEdit
+	var value delta.Edit
 	var buffer []byte
 	for index, size := 0, 0; index < len(c.Versions) && coder.Err() == nil; index++ {
 		version, previous := &c.Versions[index], coder.previous
 		coder.codeVersion(version, &value)
 		err := c.checkVersion(*version, previous)
-		switch {
-		case version.Content == nil || err != nil:
-		case value.hasBase:
-			c.edits = append(c.edits, valueEdit{index, bytes.Clone(value.edit), true, value.checksum})
-		default:
-			buffer, err = differ.AppendValue(buffer[:0], nil, value.edit, block.MaxValueBytes)
+		if version.Content != nil && err == nil {
+			buffer, err = differ.AppendValue(buffer[:0], nil, value, block.MaxValueBytes)
 			version.Content.Value, size = append([]byte{}, buffer...), size+len(buffer)
 		}
-		coder.addToChecksum(version, &value)
+		coder.addToChecksum(version)
 		if size += len(version.Key); err != nil || size > maxCompactBytes {
 			coder.Failf("version %d of a compact chunk is invalid, or ends after %d bytes: %v", index, maxCompactBytes, err)
 		}
@@ -244,46 +189,7 @@ func (c *Chunk) readCompactKeys(reader *codec.Reader) error {
 		err = fmt.Errorf("%w: the versions of a compact chunk have checksum %x, expected %x", codec.ErrMalformed, coder.checksum, checksum)
 	}
 	if err != nil {
-		c.Versions, c.edits, c.coderError = nil, nil, err
+		c.Versions, c.coderError = nil, err
 	}
 	return c.checkInterval()
-}
-
-// resolveEdits gives chunk its values, and a plain encoding, so that what is saved depends on no base.
-// A version whose base is missing loses its content. The check for stale keys then requests that key whole.
-func (d *Download) resolveEdits(chunk *Chunk) error {
-	var differ delta.Differ
-	size := 0
-	for _, edited := range chunk.edits {
-		version := &chunk.Versions[edited.index]
-		value, isFound := d.applyEdit(&differ, version.Key, edited)
-		if size += len(value); size > maxCompactBytes || !d.request.AcceptsEdits {
-			return errUnrequested
-		}
-		version.Content.Value = value
-		if !isFound {
-			version.Content, d.progress.NeedsCheck = nil, true
-			d.discardInstallation()
-		}
-	}
-	builder := newChunkBuilder(chunk.Interval)
-	defer chunkBuilders.Put(builder)
-	for _, version := range chunk.Versions {
-		builder.addVersion(version)
-	}
-	chunk.encoded, chunk.edits = builder.encode(), nil
-	return nil
-}
-
-// applyEdit takes a local value that cannot be read for a missing one.
-func (d *Download) applyEdit(differ *delta.Differ, key []byte, edited valueEdit) (value []byte, isFound bool) {
-	live, _ := d.destination.FindVersions(key)
-	for _, entry := range live[:min(len(live), maxTriedBases)] {
-		if base, err := d.destination.ReadContent(key, entry); err == nil {
-			if value, isFound = edited.apply(differ, base.Value); isFound {
-				return value, true
-			}
-		}
-	}
-	return nil, false
 }

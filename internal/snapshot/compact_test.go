@@ -50,7 +50,7 @@ func newOrderFleet(t *testing.T) *orderFleet {
 
 func (f *orderFleet) openSender() *sender {
 	s := f.relay.openSender()
-	s.cache.chunkBytes = orderChunkBytes
+	s.chunkBytes = orderChunkBytes
 	return s
 }
 
@@ -60,108 +60,39 @@ func (f *orderFleet) openTablet(end uint64) *replica {
 	return tablet
 }
 
-// orderTransfer counts what a tablet receives. listedKeys are those that it has requested whole.
-type orderTransfer struct {
-	byteCount, editCount int
-	editedKeys           [][]byte
-	listedKeys           [][]byte
-}
-
-func (o *orderTransfer) connect(s *sender, d *Download, isCompact bool) *connection {
-	c := s.connect(d)
-	c.isExclusive, c.isPlain = true, !isCompact
-	c.onChunk = func(chunk *Chunk) error {
-		o.byteCount, o.editCount = o.byteCount+len(chunk.encoded), o.editCount+len(chunk.edits)
-		for _, edited := range chunk.edits {
-			o.editedKeys = append(o.editedKeys, chunk.Versions[edited.index].Key)
-		}
-		for index, version := range chunk.Versions {
-			if d.request.Keys != nil && (index == 0 || !bytes.Equal(version.Key, chunk.Versions[index-1].Key)) {
-				o.listedKeys = append(o.listedKeys, version.Key)
-			}
-		}
+// catchUp returns the bytes that tablet receives. It requires the state that the relay's blocks give.
+func (f *orderFleet) catchUp(s *sender, tablet *replica, isCompact bool) (byteCount int) {
+	tablet.t.Helper()
+	c := s.connect(tablet.startDownload())
+	c.isExclusive, c.isPlain, c.onChunk = true, !isCompact, func(chunk *Chunk) error {
+		byteCount += len(chunk.encoded)
 		return nil
 	}
-	return c
-}
-
-// catchUp requires the state that the relay's blocks give, together with the tablet's own.
-func (f *orderFleet) catchUp(s *sender, tablet *replica, isCompact bool) (result orderTransfer) {
-	tablet.t.Helper()
-	expected := f.openTablet(f.relay.View().End)
-	expected.pull(tablet)
-	c := result.connect(s, tablet.startDownload(), isCompact)
 	requireNoError(tablet.t, c.run())
 	tablet.install(c.download)
-	requireEqualLines(tablet.t, "the tablet", tablet.listVersions(), expected.listVersions())
-	return result
+	requireEqualLines(tablet.t, "the tablet", tablet.listVersions(), f.relay.listVersions())
+	return byteCount
 }
 
-func TestCompactChunksAndEditsSaveBytes(t *testing.T) {
+func TestCompactChunksSaveBytes(t *testing.T) {
 	t.Parallel()
 	f := newOrderFleet(t)
 	s := f.openSender()
-	for end, maxRatio := range map[uint64]float64{0: 0.65, f.awayEnd: 0.6} {
-		plain, compact := f.catchUp(s, f.openTablet(end), false), f.catchUp(s, f.openTablet(end), true)
-		t.Logf("after %d blocks: %d bytes with %d edits, and %d plain", end, compact.byteCount, compact.editCount, plain.byteCount)
-		if float64(compact.byteCount) > maxRatio*float64(plain.byteCount) || (compact.editCount > 0) != (end > 0) || len(compact.listedKeys) > 0 {
-			t.Errorf("expected at most %.2f of the bytes, edits only after an absence, and none of the %d resent keys", maxRatio, len(compact.listedKeys))
+	for _, end := range []uint64{0, f.awayEnd} {
+		if plain, compact := f.catchUp(s, f.openTablet(end), false), f.catchUp(s, f.openTablet(end), true); float64(compact) > 0.65*float64(plain) {
+			t.Errorf("after %d blocks: %d bytes, expected at most 0.65 of the plain %d", end, compact, plain)
 		}
 	}
 }
 
-func TestTabletsThatLeftTogetherShareEdits(t *testing.T) {
-	t.Parallel()
-	f := newOrderFleet(t)
-	s := f.openSender()
-	var firstSize int64
-	for _, end := range []uint64{f.awayEnd, f.awayEnd - 3, f.awayEnd + 3} {
-		if result := f.catchUp(s, f.openTablet(end), true); result.editCount == 0 || len(result.listedKeys) > 0 || len(s.cache.baseIndexes) != 1 {
-			t.Errorf("after %d blocks: %d edits, %d resent keys and %d base indexes, expected some, 0 and 1", end, result.editCount, len(result.listedKeys), len(s.cache.baseIndexes))
-		}
-		if firstSize == 0 {
-			firstSize = s.cache.fileSize
-		}
-		if s.cache.fileSize == 0 || s.cache.fileSize > firstSize*105/100 {
-			t.Errorf("after %d blocks: the cache has %d bytes, expected at most 5%% more than the first request's %d", end, s.cache.fileSize, firstSize)
-		}
-	}
-}
-
-func TestMissingBaseCostsOneResendOfItsKey(t *testing.T) {
-	t.Parallel()
-	f := newOrderFleet(t)
-	s := f.openSender()
-	f.catchUp(s, f.openTablet(f.awayEnd), true)
-	editedKeys := f.catchUp(s, f.openTablet(f.awayEnd), true).editedKeys
-	tablet, changedKeys := f.openTablet(f.awayEnd), [][]byte{editedKeys[0], editedKeys[len(editedKeys)/2], editedKeys[len(editedKeys)-1]}
-	for index, key := range changedKeys {
-		live, err := tablet.FindVersions(key)
-		requireNoError(t, err)
-		base, err := tablet.ReadContent(key, live[0])
-		requireNoError(t, err)
-		// The edit still applies to the first value, and gives a wrong result.
-		operation := []store.Operation{{Value: bytes.Replace(base.Value, []byte("WO-"), []byte("XO-"), 1)}, {Value: []byte("other")}, {Deleted: true}}[index]
-		operation.Key = key
-		requireNoError(t, tablet.Write(&store.Write{Author: "tablet", Operations: []store.Operation{operation}}))
-	}
-	f.relay.pull(tablet)
-	s = f.openSender()
-	f.catchUp(s, f.openTablet(f.awayEnd), true)
-	if listedKeys := f.catchUp(s, tablet, true).listedKeys; !slices.EqualFunc(listedKeys, changedKeys, bytes.Equal) {
-		t.Errorf("resent keys %q, expected %q", listedKeys, changedKeys)
-	}
-}
-
-func TestEditsResumeAfterRestartsInEitherEncoding(t *testing.T) {
+func TestDownloadResumesAfterRestartsInEitherEncoding(t *testing.T) {
 	t.Parallel()
 	f, random := newOrderFleet(t), rand.New(rand.NewPCG(1, 0))
 	tablet, s := f.openTablet(f.awayEnd), f.openSender()
-	var result orderTransfer
 	d := tablet.startDownload()
 	for {
-		c := result.connect(s, d, random.IntN(4) > 0)
-		c.remainingChunks = 3
+		c := s.connect(d)
+		c.isExclusive, c.isPlain, c.remainingChunks = true, random.IntN(4) == 0, 3
 		err := c.run()
 		if err == nil {
 			break
@@ -175,9 +106,6 @@ func TestEditsResumeAfterRestartsInEitherEncoding(t *testing.T) {
 	}
 	tablet.install(d)
 	requireEqualLines(t, "the tablet", tablet.describe(), f.relay.describe())
-	if result.editCount == 0 {
-		t.Error("no value arrived as an edit")
-	}
 }
 
 func TestOtherValuesKeepPlainChunks(t *testing.T) {

@@ -393,11 +393,6 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 		d.dropPartialKey() // After a clone, two senders of one target may have different versions of the key.
 		return false, errUnrequested
 	}
-	if len(chunk.edits) > 0 {
-		if err := d.resolveEdits(chunk); err != nil {
-			return false, err
-		}
-	}
 	finished, err := d.appendChunk(chunk)
 	if err != nil {
 		return false, err

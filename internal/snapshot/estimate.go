@@ -19,7 +19,7 @@ const (
 )
 
 // IsCheaper reports whether a snapshot costs fewer bytes than the blocks at backlog. estimateSentBytes returns the size on the
-// wire of a stored pack, and is nil if that is its stored size. Edits shrink state too, so only minBytes is compared with that size.
+// wire of a stored pack. Compact chunks shrink state too, so only minBytes is compared with that size.
 func IsCheaper(source *store.Store, backlog store.Range, minBytes int64, estimateSentBytes func(store.Range, int) int64) bool {
 	// Filled blocks are not sampled: a snapshot has once replaced them.
 	if source.View().CountFilledBytes(backlog.First) >= minBytes {
@@ -30,11 +30,7 @@ func IsCheaper(source *store.Store, backlog store.Range, minBytes int64, estimat
 	}
 	var totalBytes, sentBytes int64
 	err := source.VisitPackSizes(backlog, func(positions store.Range, size int) {
-		if totalBytes += int64(size); estimateSentBytes != nil {
-			sentBytes += estimateSentBytes(positions, size)
-		} else {
-			sentBytes = totalBytes
-		}
+		totalBytes, sentBytes = totalBytes+int64(size), sentBytes+estimateSentBytes(positions, size)
 	})
 	return err == nil && sentBytes >= minBytes && sampleLiveFraction(source, backlog, totalBytes) < maxLiveFraction
 }
@@ -45,6 +41,12 @@ func Fits(source *store.Store, peerCount, maxBytes uint64) bool {
 	backlog := store.Range{First: view.End - min(view.End, view.BlockCount-min(view.BlockCount, peerCount)), End: view.End}
 	totalBytes, err := sumPackSizes(source, backlog)
 	return err == nil && (uint64(totalBytes) <= maxBytes || sampleLiveFraction(source, backlog, totalBytes)*float64(totalBytes) <= float64(maxBytes))
+}
+
+// EstimateBytes returns about the size of the versions of backlog that are still live, as the log stores them.
+func EstimateBytes(source *store.Store, backlog store.Range) int64 {
+	totalBytes, _ := sumPackSizes(source, backlog) // The samples of an unreadable part count as live.
+	return int64(float64(totalBytes) * max(sampleLiveFraction(source, backlog, totalBytes), 1.0/(samplePackCount*samplesPerPack)))
 }
 
 func sumPackSizes(source *store.Store, backlog store.Range) (totalBytes int64, err error) {

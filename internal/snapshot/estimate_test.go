@@ -39,7 +39,7 @@ func TestEstimateWeighsOperationsByBytes(t *testing.T) {
 				}
 				requireNoError(t, opened.Write(writes...))
 			}
-			if isCheaper := IsCheaper(opened, store.Range{End: opened.View().End}, 1<<20, nil); isCheaper == isLargeLive {
+			if isCheaper := IsCheaper(opened, store.Range{End: opened.View().End}, 1<<20, func(_ store.Range, size int) int64 { return int64(size) }); isCheaper == isLargeLive {
 				t.Errorf("IsCheaper = %v with isLargeLive = %v and isBatch = %v", isCheaper, isLargeLive, isBatch)
 			}
 			if fits := Fits(opened, 0, packCount*largeBytes/2); fits == isLargeLive || !Fits(opened, opened.View().End+1, 1) {

@@ -171,21 +171,21 @@ func requireEqualLines(t testing.TB, subject string, actual, expected []string) 
 
 // sender serves one pinned view of a replica.
 type sender struct {
-	source *store.Store
-	pin    *store.Pin
-	cache  *Cache
+	source     *store.Store
+	pin        *store.Pin
+	chunkBytes int
 }
 
 func (r *replica) openSender() *sender {
 	r.t.Helper()
 	pin, err := r.NewPin()
 	requireNoError(r.t, err)
-	s := &sender{r.Store, pin, NewCache(vfs.NewMem(), "cache", testChunkBytes)}
+	s := &sender{r.Store, pin, testChunkBytes}
 	r.t.Cleanup(func() { requireNoError(r.t, s.close()) })
 	return s
 }
 
-func (s *sender) close() error { return errors.Join(s.pin.Close(), s.cache.Close()) }
+func (s *sender) close() error { return s.pin.Close() }
 
 var (
 	errDisconnected = errors.New("the connection has ended")
@@ -209,7 +209,7 @@ type connection struct {
 }
 
 func (s *sender) connect(d *Download) *connection {
-	return &connection{sender: s, download: d, chunkBytes: s.cache.chunkBytes, remainingChunks: math.MaxInt}
+	return &connection{sender: s, download: d, chunkBytes: s.chunkBytes, remainingChunks: math.MaxInt}
 }
 
 // run sends the target, and returns nil once the download is complete.
@@ -267,7 +267,7 @@ func (c *connection) serveRequest(encoded []byte) error {
 		return err
 	}
 	request.NeedsPlain = request.NeedsPlain || c.isPlain
-	producer, err := NewProducer(c.source, c.pin, c.cache, request)
+	producer, err := NewProducer(c.source, c.pin, request)
 	if err != nil {
 		return err
 	}
@@ -308,9 +308,26 @@ func (r *replica) startDownload() *Download {
 	return d
 }
 
+// installWithVerdicts is Install for a replica whose only peer is judge.
+func installWithVerdicts(d *Download, judge *store.Store) (store.InstallResult, error) {
+	for {
+		result, err := d.Install(context.Background())
+		if !errors.Is(err, store.ErrUndecided) {
+			return result, err
+		}
+		verdicts, err := judge.JudgeVersions(d.destination.ListUndecided())
+		if err == nil {
+			err = d.destination.Decide(verdicts)
+		}
+		if err != nil {
+			return result, err
+		}
+	}
+}
+
 func (r *replica) install(d *Download) store.InstallResult {
 	r.t.Helper()
-	result, err := d.Install(context.Background())
+	result, err := installWithVerdicts(d, r.Store)
 	requireNoError(r.t, errors.Join(err, d.Discard()))
 	return result
 }

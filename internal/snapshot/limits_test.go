@@ -55,7 +55,7 @@ func (l *shortLink) receive(chunk *Chunk) error {
 func (l *shortLink) run(t *testing.T, d *Download, s *sender, maxConnections int) bool {
 	t.Helper()
 	digest := NewTarget(s.pin.View).Digest
-	s.cache.chunkBytes = 1 << 20
+	s.chunkBytes = 1 << 20
 	for range maxConnections {
 		c := s.connect(d)
 		c.chunkBytes, c.isExclusive, c.onMessage, c.onChunk = shortChunkBytes, true, l.send, l.receive

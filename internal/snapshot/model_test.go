@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/layer"
 	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -35,8 +36,8 @@ func TestModel(t *testing.T) {
 	}
 }
 
-// TestModelWithEdits is TestModel with JSON values, compact chunks and edits.
-func TestModelWithEdits(t *testing.T) {
+// TestModelWithCompactChunks is TestModel with JSON values.
+func TestModelWithCompactChunks(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runModel(t, seed, true) })
@@ -62,9 +63,9 @@ func TestModelWithPrunesDuringDownloads(t *testing.T) {
 	}
 }
 
-func runModel(t *testing.T, seed uint64, hasEdits bool) {
+func runModel(t *testing.T, seed uint64, hasJSON bool) {
 	t.Parallel()
-	m := newModel(t, seed, hasEdits)
+	m := newModel(t, seed, hasJSON)
 	defer m.close()
 	for range 120 {
 		m.runStep()
@@ -79,10 +80,8 @@ type model struct {
 	keyCount int
 	// Without these, every replica must equal the oracle at all times. No replica and no check is told where they take effect.
 	hasLegacy, hasClones, hasInflation bool
-	// sharesChunks lets requests use the sender's cache, which may send more than they need.
-	sharesChunks bool
-	hasEdits     bool
-	hasPurges    bool
+	hasJSON                            bool
+	hasPurges                          bool
 	// steps is the trace that a failure prints.
 	steps []string
 }
@@ -101,6 +100,8 @@ type member struct {
 	// senders are the open pins of the store.
 	senders  []*sender
 	transfer *transfer
+	// library is nil until the store first builds layers.
+	library *layer.Library
 }
 
 // observation is what the checks know about the content of a disk. Its fields are replaced, never modified.
@@ -151,11 +152,11 @@ func (d *faultyDisk) intercept(operation errorfs.Op) error {
 	return nil
 }
 
-func newModel(t *testing.T, seed uint64, hasEdits bool) *model {
+func newModel(t *testing.T, seed uint64, hasJSON bool) *model {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &model{
 		oracle: oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}, random: random, keyCount: 4 << random.IntN(5),
-		hasLegacy: seed&9 == 1, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0 || hasEdits, hasEdits: hasEdits,
+		hasLegacy: seed&9 == 1, hasClones: seed&2 != 0, hasJSON: hasJSON,
 		hasInflation: seed&9 == 9, hasPurges: seed%3 != 0,
 	}
 	m.omitsDots = m.hasLegacy
@@ -284,7 +285,10 @@ func (m *model) stop(r *member) {
 	for _, s := range r.senders {
 		err = errors.Join(err, s.close())
 	}
-	err = errors.Join(err, r.Close())
+	if r.library != nil {
+		r.library.Close()
+	}
+	err, r.library = errors.Join(err, r.Close()), nil
 	r.Store, r.senders, r.transfer, r.lastLocal, r.isCloned = nil, nil, nil, nil, false
 	requireNoError(m.t, err)
 }
@@ -319,7 +323,7 @@ func (m *model) makeWrite(r *member) *store.Write {
 		if !operation.Deleted {
 			// A large value fills a chunk, so that the versions of its key span several.
 			operation.Value = fmt.Appendf(nil, "%0*x", []int{8, 8, 40, testChunkBytes}[m.random.IntN(4)], m.random.Uint32())
-			if m.hasEdits {
+			if m.hasJSON {
 				operation.Value = fmt.Appendf(nil, `{"constant":"%x","number":%d,"other":%d}`, sha512.Sum512(operation.Key), m.random.IntN(4), m.random.IntN(1000))
 			}
 		}

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,8 +8,6 @@ import (
 	"math"
 	"slices"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store"
@@ -136,7 +133,7 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 	} else {
 		pin, err := peer.NewPin()
 		requireNoError(m.t, err)
-		source = &sender{peer.Store, pin, NewCache(vfs.NewMem(), "cache", testChunkBytes)}
+		source = &sender{peer.Store, pin, testChunkBytes}
 		peer.senders = append(peer.senders, source)
 	}
 	hasHeads, err := r.AreMerged(store.ListRefs(source.pin.View.Heads))
@@ -156,10 +153,7 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 	r.transfer, t.peer, t.sender = t, peer, source
 	c := t.sender.connect(t.download)
 	c.isExclusive, c.onChunk = m.random.IntN(2) == 0, func(chunk *Chunk) error { return m.checkChunk(t, chunk) }
-	if !m.sharesChunks {
-		c.chunkBytes--
-	}
-	if m.hasEdits {
+	if m.hasJSON {
 		c.isPlain = m.random.IntN(8) == 0
 	}
 	m.logf("%s takes state from %s: isReused %v, isExclusive %v, isVerification %v", r.name, peer.name, isReused, c.isExclusive, hasHeads)
@@ -187,7 +181,7 @@ func (m *model) runConnection(r *member, c *connection) error {
 	case err == nil:
 		r.installing = target
 		var result store.InstallResult
-		if result, err = c.download.Install(context.Background()); !m.hasFalseCounts() && (result.HasRepaired || result.PeerDiffers || result.HasSkippedVersion) {
+		if result, err = installWithVerdicts(c.download, r.Store); !m.hasFalseCounts() && (result.HasRepaired || result.PeerDiffers || result.HasSkippedVersion) {
 			m.t.Fatalf("Install of %s = %+v, expected no difference without a fault", r.name, result)
 		}
 	case errors.Is(err, errUnchanged):
@@ -235,7 +229,7 @@ func (m *model) runConnection(r *member, c *connection) error {
 
 // checkChunk requires that no key arrives twice with the same versions, unless it is listed.
 func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
-	if m.sharesChunks || m.hasFalseCounts() || chunk.Target != nil || t.download.request.Keys != nil || t.download.request.IsListing {
+	if m.hasFalseCounts() || chunk.Target != nil || t.download.request.Keys != nil || t.download.request.IsListing {
 		return nil
 	}
 	keys := make(map[string][]store.SnapshotVersion)

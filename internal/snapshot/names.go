@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/names"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -20,6 +21,7 @@ const maxHeldNames, maxSentNames = 256, 512
 const (
 	flagHasFloor = 1 << iota
 	flagHasOrigin
+	flagHasGroups
 	nameCountShift = iota
 )
 
@@ -40,10 +42,35 @@ func (b *chunkBuilder) addNames(version store.SnapshotVersion) {
 		info |= flagHasFloor
 		addName(set.Floor)
 	}
+	if len(set.Groups) > 0 {
+		info, b.columns[columnGroup] = info|flagHasGroups, appendGroups(b.columns[columnGroup], set.Groups, version.Version.Time)
+	}
 	if !version.Origin.IsLegacy() {
 		info, b.columns[columnOrigin] = info|flagHasOrigin, version.Origin.Append(b.columns[columnOrigin])
 	}
 	b.columns[columnNameInfo] = codec.AppendUints(b.columns[columnNameInfo], info)
+}
+
+func appendGroups(buffer []byte, groups []names.Group, greatestTime uint64) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(groups)))
+	for _, group := range groups {
+		buffer = binary.AppendVarint(buffer, int64(greatestTime-group.EndTime))
+		buffer = names.AppendShorts(codec.AppendUints(buffer, uint64(len(group.Shorts))), group.Shorts)
+	}
+	return buffer
+}
+
+func readGroups(reader *codec.Reader, greatestTime uint64) []names.Group {
+	groups := make([]names.Group, reader.Count(names.KeptCount))
+	for i := range groups {
+		group := &groups[i]
+		group.EndTime = greatestTime - uint64(reader.Int())
+		group.Shorts = names.ReadShorts(nil, reader.Next(2*reader.Count(names.MaxGroupShorts)))
+		if group.EndTime > block.MaxTime || len(group.Shorts) == 0 || i > 0 && group.EndTime < groups[i-1].EndTime {
+			reader.Failf("a group of %d short names has the end time %d", len(group.Shorts), group.EndTime)
+		}
+	}
+	return groups
 }
 
 func (b *chunkBuilder) appendNameColumns(encoded []byte) []byte {
@@ -63,7 +90,7 @@ func (c *Chunk) readNameColumns(reader *codec.Reader) (err error) {
 	names := make([]store.Name, columns[columnNameCheck].Len()/4)
 	for i := range c.Versions {
 		version, infos := &c.Versions[i], &columns[columnNameInfo]
-		info := infos.Count(min(len(names), maxSentNames)<<nameCountShift | flagHasFloor | flagHasOrigin)
+		info := infos.Count(min(len(names), maxSentNames)<<nameCountShift | flagHasFloor | flagHasOrigin | flagHasGroups)
 		previous := store.Name{Time: version.Version.Time}
 		readName := func() store.Name {
 			var check [4]byte
@@ -84,6 +111,9 @@ func (c *Chunk) readNameColumns(reader *codec.Reader) (err error) {
 		}
 		if info&flagHasFloor != 0 {
 			version.Names.Floor = readName()
+		}
+		if info&flagHasGroups != 0 {
+			version.Names.Groups = readGroups(&columns[columnGroup], version.Version.Time)
 		}
 		if info&flagHasOrigin != 0 {
 			if version.Origin = block.ReadDot(&columns[columnOrigin]); !version.Origin.IsValid() {

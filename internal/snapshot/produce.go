@@ -6,11 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -35,27 +34,20 @@ type Producer struct {
 	// queueStarts has, for each chunk of queue, the key after which it starts.
 	queueStarts [][]byte
 
-	cache *Cache
-	// bases, if set, are those of the request's edits.
-	bases *baseIndex
 	// sentNames is the result of readNames.
 	sentNames store.NameSet
 }
 
 // pendingChunk waits for a chunk's encoding.
-type pendingChunk func() ([]byte, error)
+type pendingChunk func() []byte
 
-// NewProducer requires that the pinned view contains request.Base. cache belongs to pin.
-func NewProducer(source *store.Store, pin *store.Pin, cache *Cache, request Request) (*Producer, error) {
+// NewProducer requires that the pinned view contains request.Base.
+func NewProducer(source *store.Store, pin *store.Pin, request Request) (*Producer, error) {
 	base, err := dag.FindAncestors(source, request.Base)
 	if err != nil {
 		return nil, err
 	}
-	p := &Producer{source: source, pin: pin, cache: cache, base: base, remaining: request}
-	if request.AcceptsEdits && !request.OmitsMarkers && base.IsExact && request.Filter == nil && !request.NeedsPlain {
-		p.bases = cache.findBaseIndex(source, base.Floor(), pin.View.End)
-	}
-	return p, nil
+	return &Producer{source: source, pin: pin, base: base, remaining: request}, nil
 }
 
 // EstimateFraction returns about which part of the state precedes the next chunk. Chunks that were only read ahead do not count.
@@ -69,7 +61,7 @@ func (p *Producer) EstimateFraction() float64 {
 // Next returns the next chunk, which must not be modified, of about sizeLimit uncompressed bytes,
 // and whether it is the last. It scans readAheadCount chunks more, which other goroutines compress.
 func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
-	sizeLimit = min(sizeLimit, p.cache.chunkBytes)
+	sizeLimit = min(sizeLimit, pack.TargetBytes)
 	if p.remaining.IsContext {
 		return p.scanContext(sizeLimit)
 	}
@@ -81,11 +73,7 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 		return appendDigest(codec.AppendUints(nil, Format, kindNeedsFilter)), true, nil
 	}
 	for !p.isScanned && len(p.queue) <= readAheadCount {
-		start := p.startOwnChunk
-		if sizeLimit == p.cache.chunkBytes && p.remaining.allowsSharing() {
-			start = p.startSharedChunk
-		}
-		interval, chunk, err := start(p.remaining.Interval, sizeLimit)
+		interval, chunk, err := p.startChunk(sizeLimit)
 		if err != nil {
 			return nil, false, err
 		}
@@ -93,9 +81,9 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 		p.queue, p.remaining.After = append(p.queue, chunk), interval.Through
 		p.isScanned = bytes.Equal(interval.Through, p.remaining.Through) && p.remaining.SkipThrough == block.Version{}
 	}
-	encoded, err = p.queue[0]()
+	encoded = p.queue[0]()
 	p.queue, p.queueStarts = slices.Delete(p.queue, 0, 1), slices.Delete(p.queueStarts, 0, 1)
-	return encoded, p.isScanned && len(p.queue) == 0, err
+	return encoded, p.isScanned && len(p.queue) == 0, nil
 }
 
 func (p *Producer) scanContext(sizeLimit int) (encoded []byte, isLast bool, err error) {
@@ -121,10 +109,10 @@ func (p *Producer) isInBase(entry store.Entry) bool {
 
 // selectEntries returns the versions and markers of a key that the request needs, or none if it has not changed.
 // Superseding a version writes a new one or a marker, so a key with none outside the base is unchanged.
-func (p *Producer) selectEntries(key []byte, entries []store.Entry, isInBase func(store.Entry) bool) []store.Entry {
+func (p *Producer) selectEntries(key []byte, entries []store.Entry) []store.Entry {
 	r := &p.remaining
 	isUnchanged := func() bool {
-		return r.SkipThrough == block.Version{} && !slices.ContainsFunc(entries, func(entry store.Entry) bool { return !isInBase(entry) })
+		return r.SkipThrough == block.Version{} && !slices.ContainsFunc(entries, func(entry store.Entry) bool { return !p.isInBase(entry) })
 	}
 	if isUnchanged() {
 		return nil
@@ -138,22 +126,22 @@ func (p *Producer) selectEntries(key []byte, entries []store.Entry, isInBase fun
 	return entries
 }
 
-// startOwnChunk returns the chunk at the start of interval, and the interval of its complete keys.
-func (p *Producer) startOwnChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
-	builder, err := p.scanChunk(interval, sizeLimit, p.isInBase, nil)
+// startChunk returns the next chunk, and the interval of its complete keys.
+// Another goroutine encodes it and does no I/O, so a simulation stays repeatable.
+func (p *Producer) startChunk(sizeLimit int) (Interval, pendingChunk, error) {
+	builder, err := p.scanChunk(p.remaining.Interval, sizeLimit)
 	if err != nil {
-		return interval, nil, err
+		return Interval{}, nil, err
 	}
-	return p.finishOwnChunk(builder)
-}
-
-func (p *Producer) finishOwnChunk(builder *chunkBuilder) (Interval, pendingChunk, error) {
-	p.remaining.SkipThrough = block.Version{}
-	if builder.isPartial {
+	if p.remaining.SkipThrough = (block.Version{}); builder.isPartial {
 		p.remaining.SkipThrough = builder.last
 	}
-	interval, wait := startEncoding(builder, builder.encode)
-	return interval, func() ([]byte, error) { return wait(), nil }, nil
+	interval, wait := builder.interval, sync.OnceValue(func() []byte {
+		defer chunkBuilders.Put(builder)
+		return builder.encode()
+	})
+	go wait()
+	return interval, wait, nil
 }
 
 var chunkBuilders = sync.Pool{New: func() any { return &chunkBuilder{} }}
@@ -163,18 +151,8 @@ func newChunkBuilder(interval Interval) *chunkBuilder {
 	for i := range b.columns {
 		b.columns[i] = b.columns[i][:0]
 	}
-	*b = chunkBuilder{interval: interval, columns: b.columns, dots: b.dots[:0], origins: b.origins[:0]}
+	*b = chunkBuilder{interval: interval, columns: b.columns, dots: b.dots[:0]}
 	return b
-}
-
-// startEncoding runs encode on another goroutine, and then recycles builder. It does no I/O, so a simulation stays repeatable.
-func startEncoding(builder *chunkBuilder, encode func() []byte) (interval Interval, wait func() []byte) {
-	interval, wait = builder.interval, sync.OnceValue(func() []byte {
-		defer chunkBuilders.Put(builder)
-		return encode()
-	})
-	go wait()
-	return interval, wait
 }
 
 func (p *Producer) seekScanner(after []byte) (err error) {
@@ -220,20 +198,13 @@ func (p *Producer) listRemainingKeys() [][]byte {
 	return p.remaining.Keys[first:]
 }
 
-// scanChunk collects the changed keys at the start of interval. bases may be nil.
-func (p *Producer) scanChunk(interval Interval, sizeLimit int, isOmitted func(store.Entry) bool, bases *baseIndex) (*chunkBuilder, error) {
+// scanChunk collects the changed keys at the start of interval.
+func (p *Producer) scanChunk(interval Interval, sizeLimit int) (*chunkBuilder, error) {
 	if err := p.seekScanner(interval.After); err != nil {
 		return nil, err
 	}
 	builder := newChunkBuilder(interval)
 	builder.isCompact = !p.remaining.NeedsPlain
-	isInBase := func(entry store.Entry) bool {
-		isInBase := isOmitted(entry)
-		if isInBase {
-			builder.floor = max(builder.floor, entry.Position+1)
-		}
-		return isInBase
-	}
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.readNextKey()
 		if err != nil || key == nil || !interval.contains(key) {
@@ -243,12 +214,10 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isOmitted func(st
 		}
 		isFull, continuesKey := scanned >= maxScannedKeys, p.remaining.SkipThrough != block.Version{}
 		isRequested := p.addAbsentKeys(builder, key)
-		if live = p.selectEntries(key, live, isInBase); isRequested && (len(live) > 0 || p.remaining.Keys != nil) {
-			first := len(builder.dots)
-			if err := p.addKey(builder, key, live, sizeLimit, isInBase); err != nil {
+		if live = p.selectEntries(key, live); isRequested && (len(live) > 0 || p.remaining.Keys != nil) {
+			if err := p.addKey(builder, key, live, sizeLimit); err != nil {
 				return nil, err
 			}
-			builder.addBase(first, bases.readBase(key))
 			// A chunk that continues a key ends with it, since the receiver keeps the parts of a key only together.
 			isFull = isFull || builder.isFull(sizeLimit) || continuesKey
 		}
@@ -278,7 +247,7 @@ func (p *Producer) addAbsentKeys(builder *chunkBuilder, key []byte) bool {
 }
 
 // addKey makes the chunk partial if the versions of key alone fill it.
-func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry, sizeLimit int, isInBase func(store.Entry) bool) error {
+func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry, sizeLimit int) error {
 	if p.remaining.IsListing || len(live) == 0 {
 		listKey(builder, key, live)
 		return p.names.GetError()
@@ -300,17 +269,12 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry,
 		if index == 0 {
 			version.Names = p.readNames(key, held)
 		}
-		if !entry.Purged && !isInBase(entry) && !slices.Contains(held, store.MakeName(entry.Version)) {
+		if !entry.Purged && !p.isInBase(entry) && !slices.Contains(held, store.MakeName(entry.Version)) {
 			content, err := p.scanner.ReadContent(entry)
 			if err != nil {
 				return err
 			}
 			version.Content = &content
-			endOffset := block.VersionBytes + len(content.Value)
-			if count := len(builder.origins); count > 0 {
-				endOffset += builder.origins[count-1].endOffset
-			}
-			builder.origins = append(builder.origins, origin{entry.Position, xxhash.Sum64(key), endOffset})
 		}
 		builder.addVersion(version)
 	}
@@ -336,11 +300,8 @@ func (p *Producer) closeScanner() {
 	}
 }
 
-// Close releases the scan, and moves the chunks that it read ahead from memory to the cache's file.
+// Close releases the scan.
 func (p *Producer) Close() {
-	for _, chunk := range p.queue {
-		_, _ = chunk() // The cache keeps the error.
-	}
 	p.queue, p.queueStarts = nil, nil
 	p.closeScanner()
 }

@@ -39,7 +39,7 @@ func BenchmarkProduceChanges(b *testing.B) {
 			base := bases[percent]
 			b.Run(fmt.Sprintf("run=%dMiB/changed=%d%%", runBytes>>20, percent), func(b *testing.B) {
 				for b.Loop() {
-					producer, err := NewProducer(source, pin, NewCache(vfs.NewMem(), "cache", pack.TargetBytes), Request{Base: base})
+					producer, err := NewProducer(source, pin, Request{Base: base})
 					for isLast := false; !isLast && err == nil; {
 						_, isLast, err = producer.Next(pack.TargetBytes, 0)
 					}

@@ -34,8 +34,6 @@ type Request struct {
 	Keys [][]byte
 	// HeldNames has, for each of Keys, the names of the receiver's versions. The sender omits their contents, and says which it has superseded.
 	HeldNames [][]store.Name
-	// AcceptsEdits says that the receiver's store has the values that were live at Base, unless it has superseded them.
-	AcceptsEdits bool
 	// IsListing asks for the live versions of Interval or Keys, changed or not, and for nothing else about them.
 	// IsDigests asks for one chunk of range digests after After. See verify.go.
 	IsListing, IsDigests bool
@@ -45,11 +43,6 @@ type Request struct {
 	OmitsMarkers bool
 	// NeedsPlain excludes compact chunks.
 	NeedsPlain bool
-}
-
-// allowsSharing reports whether the next chunk depends only on Base, Interval and OmitsMarkers.
-func (r *Request) allowsSharing() bool {
-	return r.Filter == nil && r.Keys == nil && !r.IsListing && !r.NeedsPlain && r.SkipThrough == block.Version{}
 }
 
 // listIncluded returns the parts of interval that are not excluded.
@@ -107,7 +100,7 @@ func (f *Filter) covers(dot block.Dot) bool {
 func (r *Request) Encode() []byte {
 	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
-	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, r.AcceptsEdits), r.IsListing), r.NeedsPlain)
+	encoded = codec.AppendBool(codec.AppendBool(encoded, r.IsListing), r.NeedsPlain)
 	encoded = appendFilter(codec.AppendBool(codec.AppendBool(encoded, r.IsDigests), r.OmitsMarkers), r.Filter)
 	encoded = codec.AppendUints(codec.AppendBool(encoded, r.HeldNames != nil), uint64(len(r.Excluded)))
 	for _, excluded := range r.Excluded {
@@ -134,7 +127,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	r.Interval = Interval{readKey(reader), readKey(reader)}
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
-	r.SkipThrough, r.AcceptsEdits, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool(), reader.Bool()
+	r.SkipThrough, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool()
 	r.IsDigests, r.OmitsMarkers, r.Filter = reader.Bool(), reader.Bool(), readFilter(reader)
 	hasHeldNames, excludedEnd := reader.Bool(), r.After
 	for range reader.Count(maxListedRanges) {

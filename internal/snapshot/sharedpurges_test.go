@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -84,6 +85,38 @@ func TestMarkerDistinguishesAPurgeFromAFork(t *testing.T) {
 			if receiver.verifyState(sender); receiver.hasValue("short") != isForked {
 				t.Errorf("with isForked = %t and isPurgerReceiver = %t the versions are %q", isForked, isPurgerReceiver, receiver.listVersions())
 			}
+		}
+	}
+}
+
+// A forged count hides a delete and its purge from the holder. The value that it keeps is no evidence of a fork of otherWriter.
+func TestMiscountedPurgeRevivesNoOtherVersion(t *testing.T) {
+	t.Parallel()
+	for _, isHolderReceiver := range []bool{false, true} {
+		purger := openFounder(t, "purger")
+		purger.writeBlock(otherWriter, 1, 1, "first", "miscounted")
+		purger.writeBlock(otherWriter, 2, 2, "second", "purged by the holder")
+		purger.writeBlock(otherWriter, 3, 3, "third", "live")
+		holder := purger.clone("holder")
+		deleteAndPurge := func(r *replica, key string, clockMillis int64) {
+			requireNoError(t, r.Write(&store.Write{Author: r.name, Now: time.UnixMilli(clockMillis), Operations: []store.Operation{{Key: []byte(key), Deleted: true}}}))
+			r.purgeAll()
+		}
+		deleteAndPurge(purger, "first", 10)
+		holder.mergeBlock(block.Block{Dot: purger.View().Heads[0].Dot})
+		deleteAndPurge(holder, "second", 20)
+		for index, r := range []*replica{purger, holder} {
+			r.writeBlock(forkedWriter+block.Writer(index), 1, 30, r.name, "later")
+			r.collectAll()
+			r.pruneBelow(r.View().End)
+		}
+		sender, receiver := holder, purger
+		if isHolderReceiver {
+			sender, receiver = purger, holder
+		}
+		receiver.mergeState(sender, true)
+		if receiver.verifyState(sender); receiver.hasValue("purged by the holder") {
+			t.Errorf("%s has the versions %q, expected none of the key second", receiver.name, receiver.listVersions())
 		}
 	}
 }

@@ -17,7 +17,7 @@ const (
 	// MaxAskedBlocks keeps one question within a short connection.
 	MaxAskedBlocks = 512
 	// maxUnfilteredBytes is how much of the log after the base a request may leave undescribed, and so may be
-	// sent again. A request without a filter shares the sender's cache.
+	// sent again.
 	maxUnfilteredBytes = 1 << 20
 )
 
@@ -336,7 +336,6 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 		}
 	}
 	request := &Request{Base: p.Base, Interval: next.Interval, NeedsPlain: d.needsPlain, OmitsMarkers: d.progress.OmitsMarkers}
-	request.AcceptsEdits = next.Pass == 0 && p.BaseEnd > 0
 	var tailBytes int
 	if err := d.destination.VisitPackSizes(store.Range{First: p.BaseEnd, End: view.End}, func(_ store.Range, size int) { tailBytes += size }); err != nil {
 		return nil, err

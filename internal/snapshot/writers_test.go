@@ -46,9 +46,9 @@ func BenchmarkManyWriters(b *testing.B) {
 		}
 	}
 	s := (&replica{Store: opened, t: b}).openSender()
-	s.cache.chunkBytes = pack.TargetBytes
+	s.chunkBytes = pack.TargetBytes
 	for b.Loop() {
-		producer, err := NewProducer(opened, s.pin, s.cache, Request{IsContext: true, ThroughWriter: lastWriter})
+		producer, err := NewProducer(opened, s.pin, Request{IsContext: true, ThroughWriter: lastWriter})
 		size := 0
 		for isLast := false; !isLast && err == nil; {
 			var encoded []byte

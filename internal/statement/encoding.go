@@ -61,10 +61,17 @@ func (s *Statement) encodeBody() []byte {
 	}
 	body = codec.AppendUints(body, uint64(len(s.Entries)))
 	for _, entry := range s.Entries {
-		body = codec.AppendUints(appendText(body, entry.Dataset), uint64(entry.Access), entry.LeavingSerial)
+		if body = appendText(body, entry.Dataset); entry.ReadEndSerial != 0 {
+			body = codec.AppendUints(body, accessReadEnded, entry.LeavingSerial, entry.ReadEndSerial)
+		} else {
+			body = codec.AppendUints(body, uint64(entry.Access), entry.LeavingSerial)
+		}
 	}
 	return body
 }
+
+// accessReadEnded encodes the AccessNone of an entry that has a ReadEndSerial.
+const accessReadEnded = 3
 
 // Parse decodes a binary form without a check of its signature. It copies raw. An error wraps ErrInvalid.
 func Parse(raw []byte) (*Statement, error) {
@@ -88,7 +95,11 @@ func Parse(raw []byte) (*Statement, error) {
 		s.Descriptor = d
 	case KindGrant, KindDeparture:
 		for range reader.Count(reader.Len()) {
-			s.Entries = append(s.Entries, Entry{string(reader.Bytes()), Access(reader.Count(int(AccessWrite))), reader.Uint()})
+			entry := Entry{Dataset: string(reader.Bytes()), Access: Access(reader.Count(accessReadEnded)), LeavingSerial: reader.Uint()}
+			if entry.Access == accessReadEnded {
+				entry.Access, entry.ReadEndSerial = AccessNone, reader.Uint()
+			}
+			s.Entries = append(s.Entries, entry)
 		}
 	default:
 		reader.Failf("unknown kind %d", s.Key.Kind)

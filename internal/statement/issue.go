@@ -34,7 +34,7 @@ func (s *Set) MakeDescriptor(name, genesis string, relays []Relay, now time.Time
 }
 
 // MakeGrant returns the unsigned successor of the grant of device, with the datasets and access of entries, and then its former ones.
-// Unless isForced, the device is leaving each dataset that it could write and no longer can.
+// Unless isForced, the device is leaving each dataset that it could write and no longer can, and each one that it loses.
 func (s *Set) MakeGrant(device string, entries []Entry, isForced bool, now time.Time) Statement {
 	previous := s.Get(GrantKey(device))
 	next := Statement{Key: GrantKey(device), Serial: getNextSerial(previous, now)}
@@ -47,7 +47,15 @@ func (s *Set) MakeGrant(device string, entries []Entry, isForced bool, now time.
 	for _, entry := range previous.Entries {
 		_, isKept := next.GetEntry(entry.Dataset)
 		if !isKept {
-			next.Entries = append(next.Entries, Entry{Dataset: entry.Dataset})
+			former := Entry{Dataset: entry.Dataset}
+			// A reader may hold the last copy of writes that the relays have lost.
+			if entry.Access == AccessRead && entry.Dataset != AllDatasets {
+				entry.ReadEndSerial = next.Serial
+			}
+			if !isForced {
+				former.ReadEndSerial = entry.ReadEndSerial
+			}
+			next.Entries = append(next.Entries, former)
 		}
 		// A relay that only reads all datasets may hold the only copy of a tablet's write too.
 		if entry.Access == AccessWrite || entry.Dataset == AllDatasets && entry.Access == AccessRead && !isKept {
@@ -58,7 +66,9 @@ func (s *Set) MakeGrant(device string, entries []Entry, isForced bool, now time.
 		}
 	}
 	former := next.Entries[len(entries):]
-	slices.SortStableFunc(former, func(a, b Entry) int { return cmp.Compare(b.LeavingSerial, a.LeavingSerial) })
+	slices.SortStableFunc(former, func(a, b Entry) int {
+		return cmp.Compare(max(b.LeavingSerial, b.ReadEndSerial), max(a.LeavingSerial, a.ReadEndSerial))
+	})
 	next.Entries = next.Entries[:len(entries)+min(len(former), MaxFormer)]
 	return next
 }

@@ -12,18 +12,22 @@ type Device struct {
 type Rights struct {
 	// Access applies once the device is no longer leaving.
 	Access Access
-	// LeavingSerial, unless it is 0, says that the device has lost AccessWrite, and has not reported that a relay has its writes.
+	// LeavingSerial, unless it is 0, says that the device has lost access, and has not reported that a relay has its blocks.
 	LeavingSerial uint64
+	// IsLeavingReader says that it has no writes of its own to upload, and may only ask whether a relay has its blocks.
+	IsLeavingReader bool
 }
 
-// IsLeaving reports whether the device must stop writing, and may still upload.
+// IsLeaving reports whether the device must stop writing, and may not yet erase the dataset.
 func (r Rights) IsLeaving() bool { return r.LeavingSerial != 0 }
 
 // MayConnect reports whether anything of the dataset may be sent to the device.
 func (r Rights) MayConnect() bool { return r.Access != AccessNone || r.IsLeaving() }
 
 // MayUpload reports whether blocks may be taken from the device.
-func (r Rights) MayUpload() bool { return r.Access == AccessWrite || r.IsLeaving() }
+func (r Rights) MayUpload() bool {
+	return r.Access == AccessWrite || r.IsLeaving() && !r.IsLeavingReader
+}
 
 // GetRights returns the rights of device in dataset.
 func (s *Set) GetRights(device Device, dataset string) Rights {
@@ -42,18 +46,22 @@ func (s *Set) getRights(device Device, dataset string) (rights Rights) {
 	}
 	grant := s.get(GrantKey(device.Name))
 	entry, _ := grant.GetEntry(dataset)
-	rights = Rights{entry.Access, entry.LeavingSerial}
+	rights = Rights{Access: entry.Access, LeavingSerial: entry.LeavingSerial}
 	if device.IsRelay {
 		all, _ := grant.GetEntry(AllDatasets)
-		rights = Rights{cmp.Or(rights.Access, all.Access), max(rights.LeavingSerial, all.LeavingSerial)}
+		rights = Rights{Access: cmp.Or(rights.Access, all.Access), LeavingSerial: max(rights.LeavingSerial, all.LeavingSerial)}
 		for _, former := range descriptor.FormerRelays {
 			if former.Name == device.Name {
 				rights.LeavingSerial = max(rights.LeavingSerial, former.LeavingSerial)
 			}
 		}
 	}
-	if left, _ := s.get(DepartureKey(device.Name)).GetEntry(dataset); rights.Access == AccessWrite || left.LeavingSerial >= rights.LeavingSerial {
+	left, _ := s.get(DepartureKey(device.Name)).GetEntry(dataset)
+	if rights.Access == AccessWrite || left.LeavingSerial >= rights.LeavingSerial {
 		rights.LeavingSerial = 0
+	}
+	if rights.Access == AccessNone && left.LeavingSerial < entry.ReadEndSerial {
+		rights.IsLeavingReader, rights.LeavingSerial = !rights.IsLeaving() && !device.IsRelay, max(rights.LeavingSerial, entry.ReadEndSerial)
 	}
 	return rights
 }

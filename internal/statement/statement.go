@@ -107,6 +107,8 @@ type Entry struct {
 	// LeavingSerial, unless it is 0, is the serial number of the statement that took AccessWrite away. The device may
 	// upload until its departure has an entry with at least that number, and has Access from then on.
 	LeavingSerial uint64
+	// ReadEndSerial is the same for AccessRead, and needs AccessNone. The device may only ask whether a relay has its blocks.
+	ReadEndSerial uint64
 }
 
 // HasRelay reports whether name is one of d.Relays.

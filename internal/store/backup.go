@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/archive"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
-// CheckFiles checks the checksums of the log and the index on disk, since a backup copies their bytes.
+// CheckFiles checks the checksums of the log, the layer files and the index on disk, since a backup copies their bytes.
 // It restores a damaged record that has a second copy, and reports any other damage for repair.
 func (s *Store) CheckFiles(ctx context.Context) error {
 	if err := s.GetMigrationError(); err != nil {
@@ -49,7 +51,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 	if err = errors.Join(err, s.checkJournal(ctx)); err != nil {
 		return fmt.Errorf("check the log: %w", err)
 	}
-	return s.index.CheckTables(ctx)
+	return errors.Join(s.layers.CheckFiles(ctx), s.index.CheckTables(ctx))
 }
 
 // checkSegments returns ErrDamaged if the next Open could not replay the segments after the checkpoint.
@@ -94,7 +96,7 @@ func (s *Store) StartBackup() (*Backup, error) {
 			backup.SetOpenSegment(s.writer.ID().GetName(), s.writer.Offset())
 		}
 		names, err = s.files.List()
-		return errors.Join(err, backup.LinkIndex(s.index), s.journal.LinkFiles(backup.GetLinkDirectory()))
+		return errors.Join(err, s.linkLayers(backup), backup.LinkIndex(s.index), s.journal.LinkFiles(backup.GetLinkDirectory()))
 	})
 	if err == nil {
 		err = errors.Join(backup.LinkFiles(layout.LogDirectoryName, names), s.attachLoss(backup))
@@ -106,6 +108,21 @@ func (s *Store) StartBackup() (*Backup, error) {
 		return nil, errors.Join(fmt.Errorf("%w: start backup: %w", ErrStorage, err), backup.Close())
 	}
 	return backup, nil
+}
+
+// linkLayers precedes the links of the index, which then has the values of a file that is dropped meanwhile.
+func (s *Store) linkLayers(backup *Backup) error {
+	files, _ := s.layers.ListFiles()
+	for i, info := range files {
+		isRepeated := slices.ContainsFunc(files[:i], func(other layerset.FileInfo) bool { return other.Name == info.Name })
+		if isRepeated {
+			continue
+		}
+		if err := backup.LinkFiles(layout.LayerDirectoryName, []string{info.Name}); err != nil && s.layers.Holds(info.Name) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Restore unpacks an archive into an absent or empty directory. Errors in the archive match codec.ErrMalformed.

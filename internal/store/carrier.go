@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -39,6 +40,7 @@ func (s *Store) findCommitted(c committedKeys, key []byte) (live []Entry, err er
 type pendingVersion struct {
 	author    []byte
 	operation *block.Operation
+	isDotless bool
 }
 
 // addCarryOutcomes adds to record the outcome of each operation of its carriers, and of its originals that follow their carriers.
@@ -73,13 +75,14 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				}
 			}
 			if outcomes = append(outcomes, byte(outcome)); outcome != state.OutcomeObsolete {
-				pending[written] = pendingVersion{content.Author, &content.Operations[i]}
+				pending[written] = pendingVersion{content.Author, &content.Operations[i], content.GetOriginalDot().IsLegacy()}
 			}
 			for _, version := range operation.Supersedes {
 				pending[carriedVersion{written.key, version}] = pendingVersion{}
 			}
 		}
-		if err := s.reportForgottenForeign(content, outcomes); err != nil {
+		record.Mutations, err = s.state.AppendRepeatingCarrier(record.Mutations, content, outcomes)
+		if err = errors.Join(err, s.reportForgottenForeign(content, outcomes)); err != nil {
 			return err
 		}
 		record.Mutations = outcomes.AppendMutations(record.Mutations, content, merged.First+uint64(index))
@@ -119,9 +122,15 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 		return state.OutcomeObsolete, live, nil // The original has merged, so its name is not needed.
 	}
 	// The count of the dot stands for another block if content is the original, or if the original would have removed a live version.
-	// A live version with the zero dot proves nothing, since it may only lack its name.
+	// A live version whose original has the zero dot proves nothing, since it may only lack its name.
 	isEvidence := func(version block.Version) bool {
-		return isLive(version) && !slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version && entry.Dot.IsLegacy() })
+		if !content.Origin.Dot.IsLegacy() && s.isMiscounted(key, version) {
+			return true
+		}
+		if written, isPending := pending[carriedVersion{string(key), version}]; isPending {
+			return written.operation != nil && !written.isDotless
+		}
+		return slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version && !s.isDotless(key, entry) })
 	}
 	var origin block.Dot
 	if content.IsCarrier() && !slices.ContainsFunc(content.Operations[index].Supersedes, isEvidence) {
@@ -134,6 +143,9 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 		position, isSuperseded, err = s.state.FindCarrierPosition(key, version)
 		isSuperseded = isSuperseded && !IsFilledPosition(position)
 	}
+	if !isSuperseded && err == nil && origin.IsLegacy() && !content.GetOriginalDot().IsLegacy() {
+		isSuperseded, err = s.state.IsSkippedVersion(key, version)
+	}
 	if !isSuperseded && err == nil {
 		isSuperseded, err = s.isAbsentSuperseded(key, version, origin)
 	}
@@ -141,6 +153,15 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 		outcome = state.OutcomeObsolete
 	}
 	return outcome, live, err
+}
+
+// isDotless reports whether the original of entry, a live version of key, is known to have the zero dot. A state merge does not say which versions were carried.
+func (s *Store) isDotless(key []byte, entry Entry) bool {
+	if entry.Dot.IsLegacy() || !entry.Origin.IsLegacy() || entry.IsInstalled() {
+		return entry.Dot.IsLegacy()
+	}
+	_, isCarried, _ := s.state.FindCarrierPosition(key, entry.Version) // A damaged index reports itself.
+	return isCarried
 }
 
 // hasOtherContent reports whether operation index of carrier differs from its version in pending or live. The carrier replaces an unreadable value,
@@ -154,7 +175,7 @@ func (s *Store) hasOtherContent(carrier *block.Block, index int, live []Entry, p
 		if err != nil {
 			return false
 		}
-		known = pendingVersion{content.Author, &block.Operation{Value: content.Value, Deleted: entry.Deleted}}
+		known = pendingVersion{author: content.Author, operation: &block.Operation{Value: content.Value, Deleted: entry.Deleted}}
 	}
 	return known.operation.Deleted != operation.Deleted || !bytes.Equal(known.operation.Value, operation.Value) ||
 		!bytes.Equal(known.author, carrier.Author) && (len(known.author) > 0 || !operation.Deleted)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/journal"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 func (s *testStore) carryBlocks(blocks ...*testBlock) {
@@ -126,5 +127,78 @@ func TestUnverifiableCountConfirmsNothingAndCarriesTheWrites(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// overwriteAndForget supersedes the live versions of key, and then forgets their names.
+func (s *testStore) overwriteAndForget(key string) {
+	s.t.Helper()
+	for range 2 * state.KeptNameCount {
+		requireNoError(s.t, s.Write(makePut(key, "later")))
+	}
+	s.pruneAll()
+	_, err := s.ForgetSuperseded(nil)
+	requireNoError(s.t, err)
+}
+
+// The first carrier cannot be decided, and adds a false conflict. That is no evidence against the count of its successor.
+func TestCarriedFormat1VersionRevivesNoSuccessor(t *testing.T) {
+	for _, isOneCommit := range []bool{false, true} {
+		h := newHistory(t)
+		first := h.addUnchanged(t, block.Block{Time: 1, Operations: []block.Operation{{Key: []byte("key"), Value: []byte("first")}}}, h.blocks[0].hash)
+		overwrite := block.Operation{Key: []byte("key"), Value: []byte("second"), Supersedes: []block.Version{first.GetVersion(0, &first.hash)}}
+		second := h.addUnchanged(t, block.Block{Dot: block.Dot{Writer: 1 << 40, Sequence: 1}, Time: 2, Operations: []block.Operation{overwrite}}, first.hash)
+		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+		s.deliver(h.blocks, 1)
+		if s.overwriteAndForget("key"); isOneCommit {
+			s.carryBlocks(first, second)
+		} else {
+			s.carryBlocks(first)
+			s.carryBlocks(second)
+		}
+		s.requireVersionCount("key", 1)
+	}
+}
+
+// The migration's carrier has left no record of its version, since the original had merged.
+func TestUnverifiableCountRevivesNoFormat1Version(t *testing.T) {
+	h := newHistory(t)
+	original := h.addUnchanged(t, block.Block{Time: 1, Operations: []block.Operation{{Key: []byte("key")}, {Key: []byte("live")}}}, h.blocks[0].hash)
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	s.deliver(h.blocks, 1)
+	s.carryBlocks(original)
+	writer := s.View().Replication.Last.Dot.Writer
+	s.reopen()
+	s.overwriteAndForget("key")
+	requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: writer, First: 1, Last: 1}))
+	s.requireVersionCount("key", 1)
+	if live, err := s.FindVersions([]byte("live")); len(live) != 1 || live[0].Dot.Writer == writer || err != nil {
+		t.Errorf("FindVersions = %+v, %v, expected one version from a carrier of a new writer", live, err)
+	}
+}
+
+// limitedDisk reports availableBytes.
+type limitedDisk struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (d *limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: d.availableBytes}, nil
+}
+
+func TestDiskWithoutRoomForAllCarriersCarriesTheLiveVersions(t *testing.T) {
+	disk := &limitedDisk{vfs.NewMem(), 1 << 30}
+	s := openTestStore(t, makeTestOptions(disk, 1000))
+	requireNoError(t, s.Write(&Write{Now: testTime}))
+	for range 100 {
+		requireNoError(t, s.Write(makePut("key", "value")))
+	}
+	writer := s.View().Replication.Last.Dot.Writer
+	disk.availableBytes -= uint64(s.MeasureSpace().CountBytesAbove(SpaceCritical) - 2000)
+	s.MeasureSpace()
+	requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: writer, First: 1}))
+	if last := s.View().Replication.Last.Dot; last.Writer == writer || last.Sequence != 2 {
+		t.Errorf("the last block is %v, expected the one after one carrier of a new writer", last)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/journal"
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // A peer's count of a writer may stand for the blocks of a clone, and a peer with a hole then drops this device's blocks with those dots.
@@ -26,16 +27,28 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 		return err
 	}
 	run, found := s.journal.FindRun(span.Writer)
+	if !found || run.CarriedEnd > 0 {
+		return nil
+	}
 	entry, err := s.FindContextEntry(span.Writer)
-	// CarryJournal has the runs that are not merged.
-	if span.Last = run.Last.Dot.Sequence; !found || run.CarriedEnd > 0 || entry.Count < span.Last || err != nil {
+	compared, _, compareError := s.compareRun(run)
+	// CarryJournal has the runs that are not merged, and reports their destroyed blocks.
+	if span.Last, err = run.Last.Dot.Sequence, errors.Join(err, compareError); entry.Count < span.Last || compared.isLastDestroyed || err != nil {
 		return err
 	}
-	commitCarriers := func(carriers []*block.Block) error { return s.commitAboveHeads(carriers...) }
+	var byteCount int64
 	if err = s.refillJournal(SpaceCritical); err == nil {
-		err = s.carrySpan(span, generation, commitCarriers)
+		err = s.visitSpan(span, func(p *pack.Pack) error {
+			byteCount += int64(journal.EstimateFrameBytes(p) + p.Len()*block.OriginBytes)
+			return nil
+		})
 	}
-	if err == nil && s.journal.CountStored(span) < span.Len() {
+	// The blocks take their space until their carriers are confirmed. Without room for both, a verification supplies what they supersede.
+	hasRoom := s.requireSpace(localCopyCount*byteCount, SpaceCritical) == nil
+	if err == nil && hasRoom {
+		err = s.carrySpan(span, generation, s.repeatMerged)
+	}
+	if err == nil && (!hasRoom || s.journal.CountStored(span) < span.Len()) {
 		err = s.carryLiveVersions(span.Contains, func(carrier *block.Block) error {
 			if err := s.requireSpace(localCopyCount*int64(carrier.Size()), SpaceCritical); err != nil {
 				return err
@@ -51,6 +64,30 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 			"first", block.Dot{Writer: span.Writer, Sequence: span.First}.String())
 	}
 	return err
+}
+
+// repeatMerged commits carriers of merged blocks. No count would stop one without an origin dot from adding a version
+// that is purged, or whose name is forgotten. So such an operation only removes what it supersedes. The caller holds commitMutex.
+func (s *Store) repeatMerged(carriers []*block.Block) error {
+	var selected []*block.Block
+	for _, carrier := range carriers {
+		adding, removing := *carrier, *carrier
+		adding.Operations, removing.Operations = nil, nil
+		removing.Origin = &block.Origin{HashPrefix: carrier.Origin.HashPrefix, IsAncestor: true}
+		for i, operation := range carrier.Operations {
+			part := &adding
+			if carrier.Origin.Dot.IsLegacy() {
+				if live, err := s.state.FindCommittedVersions(operation.Key); err != nil {
+					return err
+				} else if !hasVersion(live, carrier.GetVersion(i, nil)) {
+					part = &removing
+				}
+			}
+			part.Operations = append(part.Operations, operation)
+		}
+		selected = append(selected, slices.DeleteFunc([]*block.Block{&removing, &adding}, func(part *block.Block) bool { return len(part.Operations) == 0 })...)
+	}
+	return s.commitAboveHeads(selected...)
 }
 
 // carryLiveVersions passes a carrier for each selected live version whose block is not stored to commit.

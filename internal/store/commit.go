@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
@@ -107,6 +108,9 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.cacheValues(record.Merged)
 		s.state.Reserve(record.Merged)
 		s.mergedCount.Add(at.Positions.Len())
+		if s.background.merges.addBytes(time.Now(), at.RawSize) {
+			s.index.ExtendBurst()
+		}
 	}
 	s.mutex.Lock()
 	if isJournaled {
@@ -265,7 +269,11 @@ func (s *Store) syncThrough(target *View) error {
 }
 
 // publish shows view, whose new local packs are local. The journal numbers those first, since a peer may confirm them at once.
+// The caller holds syncMutex.
 func (s *Store) publish(view *View, local ...*pack.Pack) {
+	if s.publishHook != nil {
+		s.publishHook(view.End)
+	}
 	s.publishMutex.Lock()
 	defer s.publishMutex.Unlock()
 	for _, p := range local {

@@ -71,9 +71,11 @@ func (s *Store) Scrub(now time.Time) error {
 	}
 	progress, err := s.scrubber.Step(s.log, Range{First: view.GetPrunedEnd(), End: view.End}, s.CountDamaged() > 0, now)
 	if progress == nil {
+		s.layerScrubber.Step(s.layers, now)
 		return err
 	}
 	if s.scrubber.HasEndedPass() {
+		s.layerScrubber.Start()
 		err = s.checkJournal(context.Background())
 	}
 	return errors.Join(err, s.PutSettings(Setting{scrubSetting, progress}))
@@ -87,6 +89,9 @@ func (s *Store) checkJournal(ctx context.Context) error {
 	}
 	return errors.Join(err, s.refillJournal(SpaceExhausted))
 }
+
+// ErrVerificationOutdated is a Verify whose result an installation has made void.
+var ErrVerificationOutdated = errors.New("a snapshot was installed during the verification: run it again")
 
 // Verify checks the log and the fills as of the call, and the index against it.
 func (s *Store) Verify(ctx context.Context) (Verification, error) {
@@ -123,15 +128,20 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	s.LockPositions() // An installation in progress may have caused some of the problems.
 	defer s.UnlockPositions()
 	if s.View().SnapshotCount != view.SnapshotCount {
-		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
+		return Verification{}, ErrVerificationOutdated
 	}
 	return result, err
 }
 
-// verifyRecords adds the damage in the records that have no log position to result.
+// verifyRecords adds the damage in the layer files and in the records that have no log position to result.
 func (s *Store) verifyRecords(ctx context.Context, result *Verification) error {
-	err := s.checkSegments()
+	err := s.layers.CheckFiles(ctx)
 	if errors.Is(err, ErrDamaged) {
+		result.AddProblem(err)
+	} else if err != nil {
+		return err
+	}
+	if err = s.checkSegments(); errors.Is(err, ErrDamaged) {
 		result.AddProblem(err)
 		_ = s.checkpointDamage(err) // After a failure, the next verification or backup finds the damage again.
 		err = nil

@@ -93,7 +93,7 @@ func (p *dotlessProofs) isMergedRemotely(held Entry) bool {
 	in := p.installation
 	countsAll := func(refs []block.Ref) bool {
 		return len(refs) > 0 && !slices.ContainsFunc(refs, func(ref block.Ref) bool {
-			return ref.Dot.IsLegacy() || !in.countsLocalBlock(ref.Dot)
+			return ref.Dot.IsLegacy() || !in.countsDot(ref.Dot)
 		})
 	}
 	// The heads of a state merge stand for its versions, without the local writes before them.
@@ -113,12 +113,6 @@ func (p *dotlessProofs) isMergedRemotely(held Entry) bool {
 	return held.Position < p.provenEnd
 }
 
-// countsLocalBlock reports whether the peer counts a merged block. The last block of its writer tells whether the base has it.
-func (in *Installation) countsLocalBlock(dot block.Dot) bool {
-	entry, err := in.store.FindContextEntry(dot.Writer)
-	return err == nil && in.keys.remote.countsBlock(dot, entry.Position)
-}
-
 func hasDotlessHead(heads []Head) bool {
 	return slices.ContainsFunc(heads, func(head Head) bool { return head.Dot.IsLegacy() })
 }
@@ -126,10 +120,10 @@ func hasDotlessHead(heads []Head) bool {
 // restageForHole has the staged blocks ingested again, if a hole may now cover some by their zero dot.
 // The caller holds commitMutex.
 func (s *Store) restageForHole() error {
-	if s.frontier.DotlessEnd == 0 || !s.frontier.CoversZeroDot() || s.frontier.Staging.CountBlocks() == 0 {
+	if s.frontier.DotlessEnd == 0 || !s.frontier.CoversZeroDot() {
 		return nil
 	}
-	return s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListRestagingMutations()}, nil)
+	return s.restage()
 }
 
 // addHole is withCommitLock for a change that may make the first hole.
@@ -160,6 +154,13 @@ func (s *Store) resolveDotless(p *pack.Pack) (hasCommitted bool, err error) {
 			continue
 		}
 		isReady[index] = !slices.ContainsFunc(p.Parents(index), func(parent uint16) bool { return !isMerged[parent] })
+		// The versions of the blocks behind an undecided one join its query.
+		if isReady[index] || len(s.ListUndecided()) > 0 {
+			isUndecided, err := s.isOriginalUndecided(p, index)
+			if isReady[index] = isReady[index] && !isUndecided; err != nil {
+				return false, err
+			}
+		}
 		if isMerged[i] = isReady[index]; !isMerged[i] {
 			if isMerged[i], err = s.hasVersionsOf(&p.Blocks[index], &p.Table[i]); err != nil {
 				return false, err

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // Pruning removes a superseded value from the log and the value cache. An erasure removes its other copies: in fills, in staged
-// packs, in the journal and in the tables of the index. See journal/erasure.md.
+// packs, in the journal, in layer files and in the tables of the index. See journal/erasure.md.
 
 // Erasure is the progress of one. Its zero value is the start.
 type Erasure struct {
 	stagedCursor uint64
+	// collection is set once the stored copies are removed.
+	collection *state.Collection
 	// The compaction continues at compactionStart once isCompacting.
 	isCompacting    bool
 	compactionStart []byte
@@ -37,12 +41,25 @@ func (s *Store) ProposePruneBelow(end uint64) (Prefix, error) {
 // Erase does one step of removing from all files the values that pruned blocks have superseded, and reports whether there is more.
 // A table that an open Scanner or Pin reads is removed when that closes. It runs on the goroutine of FreeDeadBytes.
 func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err error) {
-	if !progress.isCompacting {
+	if progress.collection == nil {
 		if more, err := s.removeStoredCopies(progress); more || err != nil {
 			return err == nil, err
 		}
 		s.isErasureIncomplete.Store(true)
 		s.eraseOtherFiles()
+		progress.collection = s.newCollection(true)
+	}
+	if !progress.isCompacting {
+		more, err := s.stepCollection(progress.collection)
+		if !more && err == nil && progress.collection.HasKeptFiles() {
+			err = fmt.Errorf("%w: the live values of %d bytes of layer files do not fit into the index", ErrDiskFull, s.layers.MeasureFiles())
+		}
+		if err != nil {
+			progress.collection = s.newCollection(true)
+		}
+		if more || err != nil {
+			return more, err
+		}
 		progress.isCompacting = true
 	}
 	s.space.copyMutex.Lock()
@@ -116,10 +133,10 @@ func (s *Store) removeStoredCopies(progress *Erasure) (more bool, err error) {
 	return false, s.journal.Erase(end)
 }
 
-// MeasureFiles returns the size of the log's files, of the index's tables and of the value cache.
+// MeasureFiles returns the size of the log's files, of the index's tables with the adopted layers, and of the value cache.
 func (s *Store) MeasureFiles() (logBytes, indexBytes, cacheBytes int64, err error) {
 	logBytes, err = s.measureLog()
-	return logBytes, s.index.MeasureUsage().TotalBytes, s.valueCache.GetSize(), err
+	return logBytes, s.index.MeasureUsage().TotalBytes + s.layers.MeasureFiles(), s.valueCache.GetSize(), err
 }
 
 func (s *Store) measureLog() (size int64, err error) {

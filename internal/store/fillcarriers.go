@@ -27,7 +27,7 @@ func (s *Store) addFilledCarriers(record *mergelog.Record, p *pack.Pack, first u
 				return err
 			}
 			if !found || IsFilledPosition(known) && (ComparePositions(position, known) < 0 || !view.Fills.ContainsFilled(&view.History, known)) {
-				record.Mutations = append(record.Mutations, state.MakeCarriedVersionMutation(key, version, position))
+				record.Mutations = append(record.Mutations, state.MakeCarriedVersionMutation(key, version, state.Carrier{Position: position, Dot: content.Dot}))
 			}
 		}
 	}

@@ -72,6 +72,7 @@ func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) 
 }
 
 // RemoveNamedVersions removes the live versions in StateDigest.Named. No log position records that, so it counts as a correction.
+// Their values may be the bases of edits, so a state.Collection removes those.
 // The caller runs it on the goroutine that commits installations.
 func (s *Store) RemoveNamedVersions(versions []state.KeyVersion) error {
 	states, values := s.index.NewRun("named-state"), s.index.NewRun("named-values")
@@ -79,9 +80,8 @@ func (s *Store) RemoveNamedVersions(versions []state.KeyVersion) error {
 	defer values.Discard()
 	for _, named := range versions {
 		states.Put(keyspace.AppendVersionKey(nil, keyspace.State, named.Key, named.Version), nil)
-		values.Put(keyspace.AppendVersionKey(nil, keyspace.Value, named.Key, named.Version), nil)
 	}
-	return s.withCompleteIndex(func() error {
+	return s.withCheckpoint(func() error {
 		next := *s.frontier
 		if err := s.switchState(&next, s.startSwitchRun(&next), values, states); err != nil {
 			return s.reportFailure(err)

@@ -108,12 +108,13 @@ func (in *Installation) hasMergedRemotely(held Entry, dot block.Dot) bool {
 	return endsWithVersion(entry, held)
 }
 
-// recordAbsence takes a version that side lacks, and that no rule removes. Without a later entry, a count of its dot proves a fork.
-// An earlier target can lack a version for other reasons.
-func (in *Installation) recordAbsence(side *joinSide, held Entry) {
-	hasLater := slices.ContainsFunc(side.entries, func(entry Entry) bool { return mayFollow(entry.Version, held.Version) })
+// recordAbsence takes a version that side lacks, and that no rule removes. A count of its dot proves a fork, unless side may have superseded it:
+// by a later entry, or by any of purges, its own, since the holder may have miscounted one. An earlier target can lack a version for other reasons.
+func (in *Installation) recordAbsence(side *joinSide, purges *PurgeWitnesses, held Entry) {
+	maySupersede := purges.MayHaveSuperseded(held.Version) ||
+		slices.ContainsFunc(side.entries, func(entry Entry) bool { return mayFollow(entry.Version, held.Version) })
 	isAnswered := in.KnowsEveryBlock && in.OmitsMarkers
-	if in.start.End > 0 && !in.HasEarlierTargets && !isAnswered && !hasLater && !held.Dot.IsLegacy() && side.countsBlock(held.Dot, held.Position) {
+	if in.start.End > 0 && !in.HasEarlierTargets && !isAnswered && !maySupersede && !held.Dot.IsLegacy() && side.countsBlock(held.Dot, held.Position) {
 		in.Forks.Add(block.Dot{Writer: held.Dot.Writer, Sequence: 1})
 	}
 }

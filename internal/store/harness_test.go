@@ -102,6 +102,23 @@ func generateHistory(t testing.TB, random *rand.Rand, count int) *history {
 
 // extend makes each new block supersede exactly the versions that are live among its ancestors.
 func (h *history) extend(t testing.TB, random *rand.Rand, count int) *history {
+	return h.extendWith(t, random, count, func(modelState) (operations []block.Operation) {
+		for _, key := range testKeys {
+			if random.IntN(6) > 0 {
+				continue
+			}
+			operation := block.Operation{Key: []byte(key), Deleted: random.IntN(5) == 0}
+			if !operation.Deleted {
+				operation.Value = bytes.Repeat(fmt.Appendf(nil, "%x", random.Uint32()), random.IntN(10))
+			}
+			operations = append(operations, operation)
+		}
+		return operations
+	})
+}
+
+// extendWith is extend with the ascending operations that drawOperations returns for the state of the ancestors.
+func (h *history) extendWith(t testing.TB, random *rand.Rand, count int, drawOperations func(modelState) []block.Operation) *history {
 	for len(h.blocks) < count {
 		parents := make(blockSet)
 		for range 1 + random.IntN(3) {
@@ -117,15 +134,8 @@ func (h *history) extend(t testing.TB, random *rand.Rand, count int) *history {
 		}
 		state := h.mergeBlocks(ancestors)
 		content := block.Block{Time: uint64(2 + random.IntN(500)), Author: fmt.Appendf(nil, "writer%d", random.IntN(3))}
-		for _, key := range testKeys {
-			if random.IntN(6) > 0 {
-				continue
-			}
-			operation := block.Operation{Key: []byte(key), Deleted: random.IntN(5) == 0}
-			if !operation.Deleted {
-				operation.Value = bytes.Repeat(fmt.Appendf(nil, "%x", random.Uint32()), random.IntN(10))
-			}
-			for _, live := range slices.Backward(state[key]) {
+		for _, operation := range drawOperations(state) {
+			for _, live := range slices.Backward(state[string(operation.Key)]) {
 				operation.Supersedes, content.Time = append(operation.Supersedes, live.version), max(content.Time, live.version.Time+1)
 			}
 			content.Operations = append(content.Operations, operation)
@@ -264,6 +274,15 @@ func (s *testStore) settle() {
 
 // flushToIndex moves every commit and every value into the index.
 func (s *Store) flushToIndex() error { return errors.Join(s.Checkpoint(), s.copyAllValues()) }
+
+func (s *Store) copyAllValues() error {
+	for end := s.View().End; s.state.GetCopiedEnd() < end; {
+		if err := s.state.CopyValues(); err != nil {
+			return err
+		}
+	}
+	return s.syncIndex()
+}
 
 func makePut(key, value string) *Write {
 	return &Write{Author: "local", Now: testTime, Operations: []Operation{{Key: []byte(key), Value: []byte(value)}}}

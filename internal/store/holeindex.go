@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // A state merge records, under the Stamp of its hole, what the hole's heads cannot tell: at which count each
@@ -29,9 +30,10 @@ func (in *Installation) putHoleStart(run *index.Run, writer block.Writer, count 
 	}
 }
 
-// putHolePrefix records the heads of next, which ends with the installation's hole.
+// putHolePrefix records the heads of next, which ends with the installation's hole, and the versions that it has removed without a name.
 func (in *Installation) putHolePrefix(run *index.Run, next *frontier.Frontier) {
 	run.Put([]byte(makeHoleKey(in.start.End, holePrefixSuffix)), frontier.EncodePrefixHeads(next.End, next.Heads))
+	state.PutUnnamedVersions(run, makeHoleKey(in.start.End, holePrefixSuffix), in.keys.unnamed)
 }
 
 // ReadHolePrefixHeads returns the log positions of the heads of the prefix that ends with hole, or nil if they are not recorded.

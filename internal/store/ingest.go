@@ -93,7 +93,7 @@ type ingestOrigin struct {
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
 	record := &mergelog.Record{IsLocal: origin.local}
 	change := s.frontier.Staging.StartChange(record)
-	classes, err := s.classify(p)
+	classes, err := s.classify(p, !origin.local && !origin.skipsStaging)
 	if err != nil {
 		return IngestResult{}, err
 	}
@@ -159,7 +159,7 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 	return result, err
 }
 
-func (s *Store) classify(p *pack.Pack) (*classification, error) {
+func (s *Store) classify(p *pack.Pack, stagesUndecided bool) (*classification, error) {
 	classes := &classification{
 		states: make([]blockState, len(p.Table)), positions: make([]uint64, len(p.Table)), childless: make([]bool, len(p.Table)), allMerged: true,
 	}
@@ -170,6 +170,13 @@ func (s *Store) classify(p *pack.Pack) (*classification, error) {
 			err = s.classifyExternal(classes, p, i)
 		} else {
 			err = s.classifyBlock(classes, p, i)
+		}
+		// The versions of the carriers behind an undecided one join its query.
+		if state := classes.states[i]; err == nil && stagesUndecided && (state == stateToMerge || state == stateToStage && len(s.ListUndecided()) > 0) {
+			var isUndecided bool
+			if isUndecided, err = s.isBlockUndecided(p, i-p.ExternalCount); isUndecided {
+				classes.states[i] = stateToStage
+			}
 		}
 		if err != nil {
 			return nil, err

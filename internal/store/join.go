@@ -23,6 +23,7 @@ type joinSide struct {
 	// hasMergedDotless reports whether this side is known to have merged held, which has the zero dot. It is nil outside an installation.
 	hasMergedDotless func(held Entry) bool
 	findFloor        func() Name
+	matchesShort     func(Name) bool
 	// countsBlock reports whether this side's context counts the block with dot, at a local log position. It holds for the zero dot.
 	countsBlock func(dot block.Dot, position uint64) bool
 	// holder is nil if it has no context.
@@ -39,12 +40,19 @@ func (s *joinSide) isUnshared(entry Entry) bool {
 	return s.holder == nil || !s.holder.countsBlock(entry.Dot, entry.Position)
 }
 
+// mayHaveLostName reports whether this side may have superseded the version with name, without having that in full.
+func (s *joinSide) mayHaveLostName(name Name) bool {
+	return name.Compare(s.findFloor()) <= 0 || s.matchesShort(name)
+}
+
 // hasForgotten reports whether this side must have superseded held, a version that it lacks, although it may not have its name.
-// This is the only inference from absence. It needs a count of either dot, and a successor or a purge that the holder has not merged.
+// This is the only inference from absence. It needs a count of either dot, and a short name, or a successor or a purge that the holder has not merged.
 func (s *joinSide) hasForgotten(held Entry) bool {
 	isPurgeable := s.purges.MayHaveSuperseded(held.Version)
 	isLater := func(entry Entry) bool { return mayFollow(entry.Version, held.Version) }
 	isBelowFloor := slices.ContainsFunc(s.entries, isLater) && MakeName(held.Version).Compare(s.findFloor()) <= 0
+	mayHaveSuperseded := func(entry Entry) bool { return isLater(entry) && (!entry.Purged || isPurgeable) }
+	hasShortName := slices.ContainsFunc(s.entries, mayHaveSuperseded) && s.matchesShort(MakeName(held.Version))
 	isImplied := func(dot block.Dot, position uint64) bool {
 		isSuccessor := func(entry Entry) bool {
 			if entry.Purged {
@@ -52,7 +60,7 @@ func (s *joinSide) hasForgotten(held Entry) bool {
 			}
 			return isLater(entry) && isBelowFloor && s.isUnshared(entry) && (!dot.IsLegacy() || s.hasMergedDotless != nil && s.hasMergedDotless(held))
 		}
-		if slices.ContainsFunc(s.entries, isSuccessor) || defect.IsEnabled(defect.AbsenceDeletes) {
+		if hasShortName && !dot.IsLegacy() || slices.ContainsFunc(s.entries, isSuccessor) || defect.IsEnabled(defect.AbsenceDeletes) {
 			return s.countsBlock(dot, position)
 		}
 		return s.hasUnsharedCollectedPurge && isPurgeable && s.countsBlock(dot, position) && (s.hasMerged == nil || s.hasMerged(held, dot))
@@ -67,6 +75,12 @@ func selectValidNames(set NameSet, greatest block.Version) NameSet {
 	isInvalid := func(name Name) bool { return name == limit || name.Compare(limit) > 0 && limit.Time < block.MaxTime }
 	if slices.ContainsFunc(set.Names, isInvalid) {
 		set.Names = slices.DeleteFunc(slices.Clone(set.Names), isInvalid)
+	}
+	if len(set.Groups) > 0 && set.Groups[len(set.Groups)-1].EndTime > limit.Time {
+		set.Groups = slices.Clone(set.Groups)
+		for i := range set.Groups {
+			set.Groups[i].EndTime = min(set.Groups[i].EndTime, limit.Time)
+		}
 	}
 	if isInvalid(set.Floor) {
 		set.Floor = limit

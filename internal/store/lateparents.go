@@ -119,7 +119,7 @@ func (s *Store) findLateParents(positions Range) (parents []block.Link, err erro
 func (s *Store) appendLateHole(parents []block.Link) error {
 	values := s.index.NewRun("late-values")
 	defer values.Discard()
-	return s.withCompleteIndex(func() error {
+	return s.withCheckpoint(func() error {
 		next := *s.frontier
 		hole := Hole{Range: Range{First: next.End, End: next.End + 1}, Stamp: next.End, HasLateAncestors: true}
 		next.End, next.Holes, next.Horizon = hole.End, append(slices.Clone(next.Holes), hole), Prefix{End: hole.End, Heads: next.Heads}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // unknownPosition stands for a merged block that is neither stored nor a head of a hole.
@@ -102,6 +105,31 @@ func (s *Store) FindMergeStatus(ref block.Ref) (MergeStatus, error) {
 func (s *Store) MayHideClonedBlock(ref block.Ref) bool {
 	isCounted, _ := s.CoversDot(ref.Dot) // The caller's next lookup reports a failed read.
 	return isCounted && !s.View().knowsAllHashes()
+}
+
+// CoverClonedBlocks takes blocks that a peer has pruned, whose heads are all merged here. It counts those that a hole may hide as merged,
+// since they would stay missing, and their children staged.
+func (s *Store) CoverClonedBlocks(refs []block.Ref) error {
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref block.Ref) bool { return !s.MayHideClonedBlock(ref) })
+	if len(refs) == 0 {
+		return nil
+	}
+	if err := s.RequireVerification(); err != nil {
+		return err
+	}
+	return s.withCommitLock(func() error {
+		for _, ref := range refs {
+			isCovered, err := s.isCounted(causal.Unstored, ref.Dot)
+			if holes := s.frontier.Holes; !isCovered && err == nil && len(holes) > 0 {
+				covered := causal.Unstored.MakeMutation(causal.NewEntry(ref.Dot, ref.ID.HashPrefix(), holes[len(holes)-1].Stamp))
+				err = s.commit(&mergelog.Record{Mutations: append(s.frontier.Staging.ListRestagingMutations(), covered)}, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // IsStored reports whether a block is merged, covered by a hole or staged, durably or not. Ingest drops such a block.

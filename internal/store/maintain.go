@@ -5,14 +5,17 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// maintenanceInterval paces retries after a failure, and the check whether a catch-up has ended.
 	maintenanceInterval = 500 * time.Millisecond
-	// catchUpBytesPerInterval is the merge rate above which copying values waits, to leave the cores to the catch-up.
+	// catchUpBytesPerInterval is the merge rate above which copying values and compactions wait, to leave the cores to the catch-up.
 	catchUpBytesPerInterval = 1 << 20
+	// maxCatchUpPause is the longest pause between two merges of one catch-up.
+	maxCatchUpPause = time.Second
 	// After an fsync of bulkSyncBytes the next one waits, so that the packs of a catch-up share it. Local writes do not wait.
 	bulkSyncBytes = 32 << 10
 	bulkSyncPause = 15 * time.Millisecond
@@ -25,7 +28,27 @@ type background struct {
 	group                                            sync.WaitGroup
 	// jitter, in [0, 1), keeps replicas, which merge the same writes, from checkpointing or copying values at the same moment.
 	jitter float64
+	merges mergeMeter
 }
+
+// mergeMeter is a leaky bucket of merged bytes, which drains at the least rate of a catch-up. It is safe for concurrent use.
+type mergeMeter struct{ emptyAt atomic.Pointer[time.Time] }
+
+// addBytes reports whether a catch-up is running. Its callers exclude each other.
+func (m *mergeMeter) addBytes(now time.Time, byteCount int) bool {
+	level := m.getLevel(now) + maintenanceInterval*time.Duration(byteCount)/catchUpBytesPerInterval
+	m.emptyAt.Store(new(now.Add(min(level, maintenanceInterval+maxCatchUpPause))))
+	return m.isCatchingUp(now)
+}
+
+func (m *mergeMeter) getLevel(now time.Time) time.Duration {
+	if emptyAt := m.emptyAt.Load(); emptyAt != nil {
+		return max(0, emptyAt.Sub(now))
+	}
+	return 0
+}
+
+func (m *mergeMeter) isCatchingUp(now time.Time) bool { return m.getLevel(now) > maintenanceInterval }
 
 func (b *background) requestSync()        { signal(b.syncRequests) }
 func (b *background) requestMaintenance() { signal(b.maintenanceRequests) }
@@ -121,19 +144,15 @@ func (s *Store) startBackground() {
 		}
 	})
 	var isCopying bool
-	var lastPendingBytes int64
 	s.startLoop(ctx, s.background.valueRequests, func() (bool, error) {
 		if !s.isValueCopyDue() {
 			isCopying = false
 			return false, nil
 		}
 		if !isCopying {
-			lastPendingBytes = s.state.GetPendingBytes()
 			sleep(ctx, maintenanceInterval)
 		}
-		pendingBytes := s.state.GetPendingBytes()
-		isCopying = pendingBytes-lastPendingBytes <= catchUpBytesPerInterval && ctx.Err() == nil
-		if lastPendingBytes = pendingBytes; !isCopying {
+		if isCopying = !s.background.merges.isCatchingUp(time.Now()) && ctx.Err() == nil; !isCopying {
 			return true, nil
 		}
 		defer s.MeasureSpace()

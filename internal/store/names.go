@@ -95,8 +95,9 @@ func (s *Store) isAbsentSuperseded(key []byte, version block.Version, origin blo
 	purges := s.GetLatestView().Purges
 	local := joinSide{
 		entries: entries, purges: purges.PurgeWitnesses, hasUnsharedCollectedPurge: len(purges.Collected) > 0,
-		findFloor:   func() Name { return names.FindFloor(key) },
-		countsBlock: func(dot block.Dot, _ uint64) bool { return counted.Covers(dot) },
+		findFloor:    func() Name { return names.FindFloor(key) },
+		matchesShort: func(name Name) bool { return names.MatchesShort(key, name) },
+		countsBlock:  func(dot block.Dot, _ uint64) bool { return counted.Covers(dot) },
 	}
 	return local.hasForgotten(Entry{Version: version, Dot: origin}), err
 }

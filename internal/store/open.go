@@ -12,6 +12,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/journal"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -165,7 +166,7 @@ func (s *Store) start(ctx context.Context) error {
 func (s *Store) findDirectories() (values layout.Directory, err error) {
 	tables, err := recovery.FindReplaceable(s.storeDirectory, layout.IndexDirectoryName)
 	s.indexDirectory = tables.Current
-	for _, directory := range []layout.Directory{s.storeDirectory, s.indexDirectory, s.storeDirectory.GetChild(layout.LogDirectoryName)} {
+	for _, directory := range []layout.Directory{s.storeDirectory, s.indexDirectory, s.storeDirectory.GetChild(layout.LogDirectoryName), s.storeDirectory.GetChild(layout.LayerDirectoryName)} {
 		isDamaged, probeError := s.retryFS.HasDamagedEntries(directory)
 		if isDamaged && directory != s.directory {
 			return values, fmt.Errorf("%w: %s: %w", errUnusable, directory.Path, ErrUnreadableDirectory)
@@ -199,12 +200,17 @@ func (s *Store) openIndexAndLog() (err error) {
 	if err != nil {
 		return err
 	}
+	layerDirectory := layout.Directory{FS: s.retryFS, Path: s.GetLayerDirectory()}
+	if s.layers, err = layerset.Open(layerDirectory, s.index, s.reportLayerDamage); err != nil {
+		return errors.Join(err, s.index.Close())
+	}
 	s.log = mergelog.NewReader(mergelog.ReaderOptions{
 		Files: s.files, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
 		FindLocation: s.findLocation, OnDamage: s.addDamage, Logger: s.options.Logger,
 	})
 	s.valueCache = valuecache.New(values, valueRunsPerCache*s.options.ValueRunBytes)
-	s.state = state.New(s.index, s.log, s.valueCache, state.Options{
+	s.state = state.New(s.index, s.log, s.valueCache, s.layers, state.Options{
+		GetHoleEnd:    func() uint64 { return s.View().Horizon.End },
 		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
 		ValueRunBytes: s.options.ValueRunBytes, DigestRangeKeys: s.options.DigestRangeKeys, IsSequential: s.options.Manual,
 		LogReadCount: s.options.CacheBytes / cacheBytesPerLogRead,
@@ -232,6 +238,7 @@ func (s *Store) openIndexAndLog() (err error) {
 		_ = s.CommitReleasedHole() // Maintenance retries it, and reports a failure.
 	}
 	if err != nil {
+		s.layers.Close()
 		return errors.Join(err, s.writer.Close(), s.index.Close())
 	}
 	return nil

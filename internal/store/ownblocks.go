@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,7 +22,7 @@ import (
 
 // A local write is synced to the log and then to the journal, and each is completed from the other.
 
-// refillBatchBytes limits the payloads of one segment that refillJournal writes.
+// refillBatchBytes limits the frames of one segment that refillJournal writes.
 const refillBatchBytes = 1 << 20
 
 // ownBlocks is what a store knows about the blocks of its journal.
@@ -52,6 +53,8 @@ type unmergedRun struct {
 	journal.Run
 	// The context counts countedCount of its blocks, which may be a clone's. A hash proves mergedCount, and the journal has storedCount of the others.
 	countedCount, mergedCount, storedCount uint64
+	// isLastDestroyed says that no copy of the last block is left, and that no hash proves its count.
+	isLastDestroyed bool
 }
 
 func (d *dataDirectory) openJournal() (err error) {
@@ -151,6 +154,8 @@ func (s *Store) compareRun(run journal.Run) (found unmergedRun, isMerged bool, e
 		if len(s.GetLatestView().Holes) == 0 {
 			found.countedCount--
 		}
+		last := journal.Span{Writer: run.GetWriter(), First: run.Last.Dot.Sequence, Last: run.Last.Dot.Sequence}
+		found.isLastDestroyed = run.GetEnd() > s.journal.GetProgress().RemovedNumber && s.journal.CountStored(last) == 0
 	} else if entry.Count > 0 {
 		counted, err := s.journal.FindRef(run.Base + entry.Count)
 		if err != nil {
@@ -161,7 +166,7 @@ func (s *Store) compareRun(run journal.Run) (found unmergedRun, isMerged bool, e
 		}
 	}
 	found.storedCount = s.journal.CountStored(found.getSpan())
-	return found, found.storedCount == 0 && found.countedCount == run.Last.Dot.Sequence, nil
+	return found, found.storedCount == 0 && found.countedCount == run.Last.Dot.Sequence && !found.isLastDestroyed, nil
 }
 
 // HasUnmergedWrites reports whether a block of this device is neither merged nor carried, unless only a peer that has confirmed it still has it.
@@ -244,6 +249,9 @@ func (s *Store) CarryJournal() error {
 	var writers []block.Writer
 	var hasLostAncestor bool
 	generation := s.View().Generation
+	if err := s.requireDecided(unmerged, generation); err != nil {
+		return err
+	}
 	for _, run := range unmerged {
 		deliveredCount, err := s.countDeliveredOriginals(run.Originals)
 		if err != nil {
@@ -260,6 +268,9 @@ func (s *Store) CarryJournal() error {
 		}
 		if s.needsCarriers(run) {
 			writers = append(writers, run.GetWriter())
+		}
+		if run.isLastDestroyed {
+			run.countedCount = min(run.countedCount, run.Last.Dot.Sequence-1)
 		}
 		for _, missing := range s.journal.ListMissing(max(run.Base+max(run.countedCount, deliveredCount), s.journal.GetProgress().PeerNumber)) {
 			if missing.Writer == run.GetWriter() {
@@ -280,6 +291,15 @@ func (s *Store) CarryJournal() error {
 	return s.markCarried(generation, writers...)
 }
 
+// requireDecided returns ErrUndecided if a carrier of runs would add an undecided version.
+func (s *Store) requireDecided(runs []unmergedRun, generation uint64) (err error) {
+	var check carryCheck
+	for i := 0; i < len(runs) && err == nil && len(s.View().Holes) > 0; i++ {
+		err = s.carrySpan(runs[i].getSpan(), generation, func(carriers []*block.Block) error { return check.add(s, carriers) })
+	}
+	return cmp.Or(err, check.err)
+}
+
 // carryHeldSegments carries the blocks that CarryJournal could not read, once a read that is due at now succeeds.
 // It repeats even those that have merged meanwhile, since their run counts as confirmed.
 func (s *Store) carryHeldSegments(now time.Time) error {
@@ -290,19 +310,20 @@ func (s *Store) carryHeldSegments(now time.Time) error {
 	}
 	return s.journal.ReleaseHeldSegments(func(packs []*pack.Pack) error {
 		return s.commitDurably(func() error {
+			var check carryCheck
 			for _, p := range packs {
 				if err := errors.Join(p.DecodeLinks(), p.DecodeKeys(), s.requireSpace(localCopyCount*int64(len(p.Payload)), SpaceCritical)); err != nil {
 					return err
 				}
 				carriers, err := p.ListCarriers(func(int) bool { return true })
-				if err == nil {
+				if err = errors.Join(err, check.add(s, carriers)); err == nil && check.err == nil {
 					err = s.commitAboveHeads(carriers...)
 				}
 				if err != nil {
 					return err
 				}
 			}
-			return nil
+			return check.err
 		})
 	})
 }
@@ -433,7 +454,10 @@ func (s *Store) refillSpan(span journal.Span, limit SpaceLevel) error {
 				if err != nil {
 					return err
 				}
-				batch, batchBytes = append(packs, batch...), batchBytes+int64(len(source.Payload))
+				for _, p := range packs {
+					batchBytes += int64(journal.EstimateFrameBytes(p))
+				}
+				batch = append(packs, batch...)
 			}
 		}
 		isConfirmed, _ := s.journal.IsConfirmed(block.Dot{Writer: span.Writer, Sequence: span.Last}, false)

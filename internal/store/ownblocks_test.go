@@ -384,3 +384,26 @@ func TestDestroyedWriteIsReportedBesideTheBranchOfAClone(t *testing.T) {
 		})
 	}
 }
+
+// A store with a hole cannot look the destroyed block up, and its context counts a clone's block with that dot.
+func TestDestroyedLastWriteIsReportedUnderThePrunedBranchOfAClone(t *testing.T) {
+	for cloneCount := 1; cloneCount <= 2; cloneCount++ {
+		t.Run(fmt.Sprint(cloneCount), func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.put(100, 100)
+			f.store.close()
+			destroyed, branch := f.history.blocks[2], slices.Clone(f.history.blocks[:2])
+			f.destroyEverywhere(destroyed.Operations[0].Value[:32], 0)
+			for index := range cloneCount {
+				dot := block.Dot{Writer: destroyed.Dot.Writer, Sequence: destroyed.Dot.Sequence + uint64(index)}
+				branch = append(branch, f.history.addKeyedBlock(t, dot, fmt.Sprint("clone/", index), branch[len(branch)-1].hash))
+			}
+			s := openBesideJournal(t, f.disk, branch...)
+			s.pruneAll()
+			requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: destroyed.Dot.Writer, First: destroyed.Dot.Sequence}))
+			if requireNoError(t, s.CarryJournal()); s.GetLoss().LostCount != 1 {
+				t.Errorf("the loss is %+v, expected 1 block", s.GetLoss())
+			}
+		})
+	}
+}

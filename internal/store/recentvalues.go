@@ -34,10 +34,14 @@ func (s *Store) VisitRecentValues(names []ValueName, visit func(index int, recor
 func (s *Store) loadValueCache() {
 	cache, values, runBytes := s.valueCache, s.state, s.options.ValueRunBytes
 	prunedEnd, copiedEnd, end := s.frontier.GetPrunedEnd(), s.state.GetCopiedEnd(), s.frontier.End
+	var holeLength uint64
+	for _, hole := range s.frontier.Holes {
+		holeLength += hole.End - min(hole.End, max(hole.First, copiedEnd))
+	}
 	load := func() {
 		cache.Load(prunedEnd, end)
 		// Fewer records than blocks show that the last run ended before it had copied a catch-up.
-		if cachedEnd := copiedEnd + cache.CountRecordsFrom(copiedEnd); cachedEnd < end {
+		if cachedEnd := copiedEnd + holeLength + cache.CountRecordsFrom(copiedEnd); cachedEnd < end {
 			values.RecordUncached(cachedEnd, int(min((end-cachedEnd)*typicalValueBytes, uint64(runBytes))))
 		}
 	}

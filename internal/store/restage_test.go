@@ -27,8 +27,8 @@ func (c testContext) Visit(visit func(ContextEntry) error) (err error) {
 	return err
 }
 
-// prepareSnapshot returns the installation of contained, a set of format 2 blocks that is closed under ancestors.
-func (s *testStore) prepareSnapshot(h *history, contained blockSet) *Installation {
+// describeSnapshot takes a set of format 2 blocks that is closed under ancestors. It also returns their dots by hash prefix.
+func (h *history) describeSnapshot(contained blockSet) (Snapshot, map[uint64]block.Dot) {
 	context, heads, dots := make(testContext), h.findTips(contained), make(map[uint64]block.Dot)
 	snapshot := Snapshot{Genesis: h.blocks[0].hash, Context: context, SharedHeads: contained}
 	for _, b := range h.blocks {
@@ -39,6 +39,12 @@ func (s *testStore) prepareSnapshot(h *history, contained blockSet) *Installatio
 			snapshot.Heads = append(snapshot.Heads, b.getLink())
 		}
 	}
+	return snapshot, dots
+}
+
+// prepareSnapshot returns the installation of an argument of describeSnapshot.
+func (s *testStore) prepareSnapshot(h *history, contained blockSet) *Installation {
+	snapshot, dots := h.describeSnapshot(contained)
 	installation, err := s.StartInstallation(snapshot)
 	requireNoError(s.t, err)
 	state := h.mergeBlocks(contained)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
@@ -284,6 +285,21 @@ func TestWritesThatAnEarlierReleaseHasReissuedAreNotCarried(t *testing.T) {
 	f.store.carry()
 	for key, expected := range map[string]int{"key1": 0, "key2": 0, "key3": 1} {
 		f.store.requireVersionCount(key, expected)
+	}
+}
+
+// Only the header in the retired log shows the write, and a full disk may remove that file before the carry.
+func TestDestroyedLastWriteIsInTheJournalBeforeTheCarry(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(100, 100)
+	f.disk = cloneDurably(t, f.disk)
+	destroyed := f.history.blocks[2]
+	f.destroyEverywhere(destroyed.Operations[0].Value[:32], 0)
+	openTestStore(t, makeTestOptions(f.disk, 1000))
+	saved, err := journal.Open(cloneDurably(t, f.disk), "/data")
+	requireNoError(t, err)
+	if run, _ := saved.FindRun(destroyed.Dot.Writer); run.Last != destroyed.getRef() {
+		t.Errorf("after a power loss the run ends with %v, expected %v", run.Last, destroyed.getRef())
 	}
 }
 

@@ -287,6 +287,13 @@ func (s *Store) FreeDeadBytes(ctx context.Context, now time.Time) (more bool, er
 		// The records of deletions do not survive a restart, and a full disk may depend on them.
 		state.hasCheckedSpace, state.isCompactionUnfinished = true, level >= SpaceFull
 	}
+	if state.compactionStart == nil {
+		if more, err = s.collectValues(now, level); more {
+			return true, nil
+		} else if err != nil {
+			s.options.Logger.Debug("cannot collect the unused values yet", "error", err)
+		}
+	}
 	s.checkDelayedDeletions(now, usage.TotalBytes)
 	hasDeletions := state.deletionEnd.Load() > s.state.GetCopiedEnd()
 	switch {

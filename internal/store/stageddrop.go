@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,9 +22,10 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 const carrierSpaceFactor = localCopyCount + 1
 
 // carryAndDropStaging empties the staging area, after it has committed the result of visitStagedCarriers.
-// It fails before any change if they do not fit. The caller holds commitMutex.
+// It fails before any change if they do not fit or are undecided. The caller holds commitMutex.
 func (s *Store) carryAndDropStaging() error {
 	var byteCount int64
+	var check carryCheck
 	err := s.visitStagedCarriers(func(carriers []*block.Block) error {
 		for _, carrier := range carriers {
 			if isNeeded, err := s.changesState(carrier); err != nil {
@@ -32,9 +34,9 @@ func (s *Store) carryAndDropStaging() error {
 				byteCount += int64(carrier.Size())
 			}
 		}
-		return nil
+		return check.add(s, carriers)
 	})
-	if err == nil && byteCount > 0 {
+	if err = cmp.Or(err, check.err); err == nil && byteCount > 0 {
 		err = s.requireSpace(carrierSpaceFactor*byteCount, SpaceExhausted)
 	}
 	if err == nil {

@@ -10,7 +10,7 @@
 //
 // This package orders commits, fsyncs and checkpoints. Its subpackages hold the parts: mergelog the files,
 // state the memtables and reads, frontier, causal and staging the sync position, recovery the search for damage, retirement the retired stores,
-// valuecache the recent values, archive the backups, migration the earlier formats, and layout and keyspace the names on disk.
+// valuecache the recent values, layerset the adopted layer files, archive the backups, migration the earlier formats, and layout and keyspace the names on disk.
 package store
 
 import (
@@ -29,6 +29,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -131,8 +132,9 @@ type Store struct {
 	state          *state.DB
 	// indexDirectory is set before the index opens.
 	indexDirectory layout.Directory
-	// valueCache is nil until the index is open.
+	// valueCache and layers are nil until the index is open.
 	valueCache *valuecache.Cache
+	layers     *layerset.Set
 
 	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex, the lock of state, and then publishMutex.
 	commitMutex     sync.Mutex
@@ -142,12 +144,17 @@ type Store struct {
 	mutex           sync.RWMutex
 	publishMutex    sync.Mutex
 
+	undecided undecidedSet
+
+	// publishHook is guarded by syncMutex.
+	publishHook func(end uint64)
+
 	// These change under both commitMutex and mutex, so either suffices to read them.
 	frontier  *frontier.Frontier
 	latest    *View
 	writer    mergelog.Writer
 	mergeHook MergeHook
-	// remoteEnd follows the last block from a peer. The counts are those of View.
+	// remoteEnd follows the last block or state from a peer. The counts are those of View.
 	remoteEnd, snapshotCount, irregularCount uint64
 
 	// lastHistoryCheck belongs to the caller of CheckFilledHistory.
@@ -192,12 +199,14 @@ type Store struct {
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	// releasedEnd follows the log positions of the files that ReleaseOldestFile has removed.
-	releasedEnd atomic.Uint64
-	recordFiles recordFiles
-	damage      recovery.DamageSet
-	scrubber    recovery.Scrubber
-	holeRereads recovery.RereadSchedule
-	space       spaceState
+	releasedEnd   atomic.Uint64
+	recordFiles   recordFiles
+	damage        recovery.DamageSet
+	scrubber      recovery.Scrubber
+	layerScrubber layerset.Scrubber
+	holeRereads   recovery.RereadSchedule
+	space         spaceState
+	collector     collector
 	// carryMutex is taken before commitMutex.
 	carryMutex sync.Mutex
 
@@ -212,6 +221,14 @@ func (s *Store) SetMergeHook(hook MergeHook) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.mergeHook = hook
+}
+
+// SetPublishHook makes the store call hook with the End of the current view, and with that of each durable one before View returns it.
+func (s *Store) SetPublishHook(hook func(end uint64)) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.publishHook = hook
+	hook(s.View().End)
 }
 
 // View returns the newest durable view.
@@ -259,5 +276,6 @@ func (s *Store) closeFiles() error {
 	err := s.Sync()
 	s.sealLog()
 	s.valueCache.Close()
+	defer s.layers.Close()
 	return errors.Join(err, s.state.CloseScanners(), s.writer.Close(), s.index.Close())
 }

@@ -22,6 +22,8 @@ type successor struct {
 	*Store
 	// prunedIDs are those of own blocks that only a hole has. RunDurably saves them, so that the store recognises their CIDs offline.
 	prunedIDs []block.ID
+	// check covers the carriers of one RunDurably, which commits none from the first undecided one on.
+	check carryCheck
 }
 
 // openRetired lists the retired stores, and merges what needs no peer.
@@ -59,6 +61,7 @@ func (s *Store) NeedsCarry() bool {
 }
 
 // CarryRetired follows a catch-up. It makes every readable write of the journal and of the retired stores visible, and reports the destroyed ones.
+// It returns ErrUndecided while one of them may be superseded.
 func (s *Store) CarryRetired(ctx context.Context, now time.Time) error {
 	if err := s.carryHeldSegments(now); err != nil || !s.NeedsCarry() && s.retired.IsEmpty() {
 		return err
@@ -125,6 +128,8 @@ func (s *successor) IsOwnWrite(content *block.Block) bool { return s.isOwnWrite(
 func (s *successor) ExtendJournal(last block.Ref) {
 	if !last.Dot.IsLegacy() {
 		s.journal.Extend(last)
+		// A full disk removes the retired file before the loss is reported. It must be able to, even if this fails.
+		_ = s.journal.Save()
 		s.own.areMerged.Store(false)
 	}
 }
@@ -140,6 +145,7 @@ func (s *successor) HasReissuedOrphans() bool {
 
 func (s *successor) RunDurably(change func() error) error {
 	generation := s.GetLatestView().Generation
+	s.check = carryCheck{}
 	err := change()
 	if len(s.prunedIDs) > 0 && s.GetLatestView().Horizon.End > 0 {
 		err = errors.Join(err, s.MarkPruned(s.prunedIDs))
@@ -147,7 +153,7 @@ func (s *successor) RunDurably(change func() error) error {
 	if s.prunedIDs = nil; err != nil {
 		return err
 	}
-	return s.syncGeneration(generation)
+	return cmp.Or(s.syncGeneration(generation), s.check.err)
 }
 
 func (s *successor) AddPrunedIDs(ids []block.ID) error {
@@ -249,14 +255,16 @@ func (s *successor) commitCarriers(carriers []*block.Block) (carriedCount int, e
 	}
 	s.waitForMemtable()
 	err = s.withCommitLock(func() (err error) {
-		carriedCount, err = s.carryUnmerged(carriers)
+		if err = s.check.add(s.Store, carriers); err == nil && s.check.err == nil {
+			carriedCount, err = s.carryUnmerged(carriers)
+		}
 		return err
 	})
 	return carriedCount, err
 }
 
 // makeVersionCarrier returns nil if the store has the version, unless that is a delete that an earlier carry has read without its author.
-// The carrier supersedes the live versions that the retired index names.
+// The carrier supersedes the live versions that the retired index has superseded.
 func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, error) {
 	s.LockPositions()
 	live, err := s.state.FindCommittedVersions(version.Key)
@@ -272,11 +280,21 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 	}
 	carrier := makeEntryCarrier(version.Key, version.Entry, Content{Author: version.Author, Value: version.Value})
 	for _, entry := range slices.Backward(live) {
-		if entry.Version.Time < version.Version.Time && version.Names.Contains(MakeName(entry.Version)) {
+		if entry.Version.Time < version.Version.Time && version.HasSuperseded(entry.Version) {
 			carrier.Operations[0].Supersedes = append(carrier.Operations[0].Supersedes, entry.Version)
 		}
 	}
-	return carrier, nil
+	if !hasLater || len(carrier.Operations[0].Supersedes) == 0 {
+		return carrier, nil
+	}
+	// Any write of the key may have superseded those, so they are no evidence against the count of version. Such a carrier only removes them.
+	s.LockPositions()
+	defer s.UnlockPositions()
+	isSuperseded, err := s.IsSuperseded(version.Key, version.Version, carrier.Origin.Dot)
+	if isSuperseded {
+		carrier.Origin = &block.Origin{HashPrefix: carrier.Origin.HashPrefix, IsAncestor: true}
+	}
+	return carrier, err
 }
 
 // wouldAddAuthor reports whether author is known, and version is one of live and a delete without an author.

@@ -26,7 +26,7 @@ func (s *Store) sweepStaging() (bool, error) {
 		return true, s.restagePack()
 	}
 	reader := s.getStagingReader()
-	reader.HasHole = s.frontier.CoversZeroDot()
+	reader.HasHole, reader.IsUndecided = s.frontier.CoversZeroDot(), s.isBlockUndecided
 	record, err := s.sweeper.Step(area, reader, s.frontier.End)
 	if err != nil {
 		return false, err
@@ -63,7 +63,7 @@ func (s *Store) restagePack() error {
 			return err
 		}
 		var classes *classification
-		if classes, err = s.classify(p); err == nil {
+		if classes, err = s.classify(p, true); err == nil {
 			classes.replaceState(stateCovered, stateToStage)
 			result, err = s.prepareIngest(record, &change, p, classes, s.options.Now())
 		}

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/state"
 )
@@ -23,4 +26,27 @@ func (s *Store) VisitValues(versions []KeyVersion, visit func(index int, value [
 // ListSuperseded returns what version has superseded, or nothing if its block cannot be read. readBytes is as in VisitValues.
 func (s *Store) ListSuperseded(version KeyVersion) (superseded []block.Version, readBytes int) {
 	return s.state.ListSuperseded(version)
+}
+
+// FindContent returns the author and the value of a version that is live or whose block is stored, and otherwise an error.
+func (s *Store) FindContent(version KeyVersion) (Content, error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	live, err := s.FindVersions(version.Key)
+	if index := slices.IndexFunc(live, func(entry Entry) bool { return entry.Version == version.Version }); index >= 0 && err == nil {
+		if content, err := s.ReadContent(version.Key, live[index]); err == nil {
+			return content, nil
+		}
+	}
+	positions, err := s.FindVersionPositions(version.Key, version.Version)
+	for _, position := range positions {
+		var source *LogPack
+		if source, err = s.ReadPack(position, DecodeValues); err != nil || s.IsReleased(position) {
+			continue
+		}
+		if operation := state.FindOperation(source, position, version); operation != nil {
+			return Content{Author: source.Blocks[position-source.First].Author, Value: operation.Value}, nil
+		}
+	}
+	return Content{}, cmp.Or(err, ErrPruned)
 }

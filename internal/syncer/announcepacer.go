@@ -36,6 +36,8 @@ type announcePacer struct {
 	// markedEnd is the last count that the peer was told, at markedAt.
 	markedEnd uint64
 	markedAt  time.Time
+	// remoteBytes is the size of the other devices' blocks at the last announcement.
+	remoteBytes uint64
 }
 
 // isSparse reports whether the budget is used up.
@@ -61,10 +63,17 @@ func (s *Session) isProgressDue(now time.Time, view *store.View, isPushing bool)
 	if p.digest != view.Digest() {
 		p.digest, p.changedAt = view.Digest(), now
 	}
+	age, blockCount := now.Sub(s.offer.sentAt), view.BlockCount-min(view.BlockCount, sent.End)
+	hasBacklog := func() bool {
+		return blockCount >= maxSparseBlocks || r.upload.meter.GetBacklog(now, 0).Age >= announceInterval
+	}
+	// The relay has confirmed a metered tablet's own writes, so their announcement can wait for that of the next batch.
+	if s.isMetered() && !r.config.IsRelay {
+		return view.MergedBytes-view.LocalBytes != p.remoteBytes || age >= tree.MeteredInterval+announceInterval || sent.UnreplicatedBlocks > 0 || hasBacklog()
+	}
 	if !s.isSparse(now) {
 		return !isPushing
 	}
-	age, blockCount := now.Sub(s.offer.sentAt), view.BlockCount-min(view.BlockCount, sent.End)
 	if isPushing {
 		return age >= sparseInterval*7/8 || blockCount >= tree.LagMarginBlocks*7/8
 	}
@@ -72,7 +81,7 @@ func (s *Session) isProgressDue(now time.Time, view *store.View, isPushing bool)
 	if r.config.IsRelay {
 		return isDue || blockCount >= tree.LagMarginBlocks // The tablet judges its upstream by that lead.
 	}
-	return isDue || blockCount >= maxSparseBlocks || r.upload.meter.GetBacklog(now, 0).Age >= announceInterval
+	return isDue || hasBacklog()
 }
 
 func (s *Session) isSparse(now time.Time) bool {
@@ -93,7 +102,15 @@ func (s *Session) checkAnnouncement(now time.Time, isPushing bool) {
 		return
 	}
 	s.announceChanges(now, isDue)
-	if s == r.upstream && !r.config.IsRelay && s.isSparse(now) && view.BlockCount > p.markedEnd && now.Sub(p.markedAt) >= markInterval {
+	if now.Sub(p.markedAt) >= markInterval {
+		s.sendProgress(now)
+	}
+}
+
+// sendProgress gives the upstream of a tablet whose announcements are rare the count for its mark. That also shares the packet of each upload.
+func (s *Session) sendProgress(now time.Time) {
+	r, p, view := s.replica, &s.offer.pacer, s.replica.store.View()
+	if s == r.upstream && !r.config.IsRelay && (s.isSparse(now) || s.isMetered()) && view.BlockCount > p.markedEnd {
 		p.markedEnd, p.markedAt = view.BlockCount, now
 		s.queue(&wire.Progress{End: view.BlockCount, UnreplicatedBlocks: view.Replication.CountUnreplicated()})
 	}

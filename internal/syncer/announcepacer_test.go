@@ -87,3 +87,25 @@ func TestTabletLeavesAFailingRelayDuringSparseWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyConfirmsSparseWritesWithItsAnnouncements(t *testing.T) {
+	f := newSparseFleet(t)
+	writeOwn := func() bool {
+		if f.writeCount%8 == 0 {
+			f.tablet.write(fmt.Sprint("own", f.writeCount), 1)
+		}
+		return false
+	}
+	f.writeUntil(15*time.Second, writeOwn)
+	f.standbyEnd.sentKinds = [256]int{}
+	f.writeUntil(time.Minute, writeOwn)
+	if count := f.standbyEnd.countSent(&wire.Counts{}); count == 0 || count > 12 {
+		t.Errorf("the standby sent %d counts for 30 writes in a minute, expected 1 to 12", count)
+	}
+	// The upstream takes this write, and its confirmation is lost.
+	f.upstreamEnd.bytesPerStep = -1
+	f.tablet.write("last", 1)
+	if !f.writeUntil(2500*time.Millisecond, func() bool { return f.tablet.store.View().Replication.UnreplicatedCount == 0 }) {
+		t.Error("the standby has not confirmed the write")
+	}
+}

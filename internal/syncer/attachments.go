@@ -1,6 +1,11 @@
 package syncer
 
-import "github.com/norvane/dagkv/internal/attachment"
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/attachment"
+	"github.com/norvane/dagkv/internal/readiness"
+)
 
 // SetAttachments connects service to the sessions. It precedes the first one.
 func (r *Replica) SetAttachments(service *attachment.Service) { r.attachments = service }
@@ -17,4 +22,24 @@ func (r *Replica) ListRelays() []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.devices.table.ListRelays()
+}
+
+// getOwnHealth needs the mutex.
+func (r *Replica) getOwnHealth() readiness.OwnHealth {
+	health := r.devices.health
+	if r.attachments != nil {
+		health.UnreplicatedAttachmentBytes = uint64(r.attachments.GetUnreplicatedBytes())
+	}
+	return health
+}
+
+// AnnounceAttachments tells the connected relays of a change of the unreplicated attachments, without waiting for the next check.
+func (r *Replica) AnnounceAttachments(now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.sessions {
+		if s.peer.IsRelay && !s.offer.sentAt.IsZero() {
+			s.announceChanges(now, false)
+		}
+	}
 }

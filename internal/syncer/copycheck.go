@@ -24,8 +24,8 @@ type CopyCheck struct {
 	proofs map[*Session]*copyProof
 	// relayNames are the relays that have been connected at a RecordRelays.
 	relayNames []string
-	// isAccepted, if set, selects the peers whose copy counts.
-	isAccepted func(Peer) bool
+	// relayCount, unless it is 0, is that of RequireRelays.
+	relayCount int
 }
 
 // copyProof is the progress of a CopyCheck on one session.
@@ -39,6 +39,8 @@ type copyProof struct {
 	// After a denial, the next query is due at retryAt, or once the peer announces another digest than deniedDigest.
 	retryAt      time.Time
 	deniedDigest block.ID
+	// lacksBlocks says that the last answer has named a block that the peer has not merged.
+	lacksBlocks bool
 }
 
 // NewCopyCheck returns a check of the current heads and of unmerged. It needs no cancellation.
@@ -53,8 +55,14 @@ func (c *CopyCheck) Restart(unmerged ...block.Ref) {
 	c.heads, c.unmerged, c.proofs = store.ListRefs(c.replica.store.View().Heads), unmerged, make(map[*Session]*copyProof)
 }
 
-// RequireReadyPeer makes only the copy of a ready peer count for which isAccepted holds. That must not block or call the replica.
-func (c *CopyCheck) RequireReadyPeer(isAccepted func(Peer) bool) { c.isAccepted = isAccepted }
+// RequireRelays makes the proof need the copies of relayCount ready relays that are not leaving, which is 1 or 2. Only the first must be connected.
+func (c *CopyCheck) RequireRelays(relayCount int) { c.relayCount = relayCount }
+
+// isStayingRelay reports whether the peer is a ready relay that will keep the dataset.
+func (s *Session) isStayingRelay() bool {
+	isStaying := s.replica.config.IsStayingRelay
+	return s.peer.IsRelay && !s.hasFailed && s.isPeerReady() && (isStaying == nil || isStaying(s.peer.Name))
+}
 
 // RecordRelays adds the connected relays to those that c has seen. Poll does so too.
 func (c *CopyCheck) RecordRelays() {
@@ -72,12 +80,17 @@ func (c *CopyCheck) RecordRelays() {
 // Once a relay has been connected only a relay counts, until it is revoked, since the operator may retire the other tablets of a site too.
 func (c *CopyCheck) Poll(now time.Time) bool {
 	c.RecordRelays()
+	c.replica.mutex.Lock()
+	defer c.replica.mutex.Unlock()
+	return c.advanceProofs(now)
+}
+
+// advanceProofs is Poll under Replica.mutex.
+func (c *CopyCheck) advanceProofs(now time.Time) bool {
 	r := c.replica
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	maps.DeleteFunc(c.proofs, func(s *Session, _ *copyProof) bool { return s.hasFailed })
 	isUsable := func(s *Session) bool {
-		return !s.hasFailed && !r.isRevoked(s.peer.Name) && (c.isAccepted == nil || c.isAccepted(s.peer) && s.isPeerReady())
+		return !s.hasFailed && !r.isRevoked(s.peer.Name) && (c.relayCount == 0 || s.isStayingRelay())
 	}
 	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
 	view := r.store.View()
@@ -95,7 +108,7 @@ func (c *CopyCheck) Poll(now time.Time) bool {
 		if proof.isComplete {
 			return true
 		}
-		s.requestCopyProof(now, view, proof)
+		s.requestCopyProof(now, view, proof, c.relayCount > 1)
 	}
 	return false
 }
@@ -105,12 +118,12 @@ func (r *Replica) isRevoked(name string) bool {
 }
 
 // requestCopyProof asks about the newest of proof.unconfirmed, which the peer is the most likely to lack.
-func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyProof) {
+func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyProof, needsSecondRelay bool) {
 	r, digest := s.replica, s.offer.latest.Digest
 	if proof.isQueryOpen || len(s.queries.open) >= maxOpenQueries || digest == proof.deniedDigest && now.Before(proof.retryAt) {
 		return
 	}
-	if digest == view.Digest() {
+	if digest == view.Digest() && !needsSecondRelay {
 		proof.unconfirmed = nil
 	}
 	asked := &proof.unconfirmed
@@ -120,8 +133,11 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 	first := max(0, len(*asked)-maxQueriedHeads)
 	proof.isQueryOpen = true
 	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: (*asked)[first:]}
+	if needsSecondRelay {
+		query.Predicate = wire.PredicateOnTwoRelays
+	}
 	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
-		proof.isQueryOpen = false
+		proof.isQueryOpen, proof.lacksBlocks = false, slices.Contains(answer.Bits, false) && len(answer.UnknownBits) == 0
 		if answer.HoldsForAll() && !answer.NeedsBlocks {
 			*asked = (*asked)[:first]
 			proof.isComplete = len(proof.unconfirmed)+len(proof.unconfirmedUnmerged) == 0
@@ -140,7 +156,7 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 // A tablet keeps no history, so only a relay is told of a fill, and only until it has refused the missing blocks.
 func (s *Session) needsMergedBlocks() bool {
 	r := s.replica
-	if r.store.CountDamaged() > 0 || r.store.HasDamagedIndex() {
+	if r.store.CountDamaged()+r.store.CountDamagedLayers() > 0 || r.store.HasDamagedIndex() {
 		return true
 	}
 	return s.peer.IsRelay && r.keepsAllHistory() &&

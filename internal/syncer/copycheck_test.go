@@ -83,6 +83,25 @@ func TestCopyCheckWaitsForTheRepairOfThePeer(t *testing.T) {
 	}
 }
 
+func TestCopyCheckWaitsForTheRepairOfTheSecondRelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	first, second, tablet := network.addNode("relay-1", true), network.addNode("relay-2", true), network.addNode("tablet", false)
+	tablet.writeLarge("report", 200<<10)
+	first.copyLog(tablet)
+	second.copyLog(tablet)
+	second.damageLog(1)
+	if _, err := second.store.Verify(t.Context()); second.store.CountDamaged() == 0 {
+		t.Fatalf("CountDamaged = 0 after Verify returned %v", err)
+	}
+	network.connect(tablet, first)
+	network.connect(first, second)
+	check := tablet.NewCopyCheck()
+	check.RequireRelays(2)
+	network.requireIncompleteCheck(check, "the second relay's copy is damaged")
+	network.maintainUntil(time.Minute, "the repair completes the check", func() bool { return check.Poll(network.now) })
+}
+
 func TestCopyCheckRejectsAPeerWithADamagedIndex(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)

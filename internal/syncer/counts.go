@@ -22,6 +22,7 @@ type countState struct {
 	// pending are counts that wait for their fsync. Under a steady upload, the latest ones are never durable.
 	pending []store.ContextEntry
 	sent    []wire.Count
+	sentAt  time.Time
 	// sentRelay is the last name from sendOtherRelay.
 	sentRelay string
 }
@@ -50,13 +51,19 @@ func (s *Session) announceCounts(now time.Time, view *store.View) {
 	c := &s.counts
 	s.sendOtherRelay()
 	s.announceBurst(now, view)
-	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.request.Writers) == 0 {
+	if s.sendPendingCounts(now, view); len(c.pending) > 0 || c.isReadDue || len(c.request.Writers) == 0 {
 		return
 	}
 	hasMerged := view.End > c.readEnd
-	if hasMerged && c.deliveredEnd > c.readEnd || hasMerged && now.Sub(c.readAt) >= announceInterval {
+	if hasMerged && c.deliveredEnd > c.readEnd || hasMerged && now.Sub(c.readAt) >= announceInterval && !s.delaysCounts(now) {
 		s.requestCountRead()
 	}
+}
+
+// delaysCounts reports whether the counts of blocks that came from other peers wait to share the packet of the next announcement.
+// A tablet whose upstream does not confirm its writes announces them each second, and gets a count in reply.
+func (s *Session) delaysCounts(now time.Time) bool {
+	return s.replica.config.IsRelay && s.isSparse(now) && (s.offer.latest.UnreplicatedBlocks == 0 || s.counts.sentAt.After(s.offer.receivedAt))
 }
 
 // readCounts runs in Next, which may wait for the disk. It takes the mutex itself.
@@ -86,7 +93,7 @@ func (s *Session) readCounts(now time.Time) {
 	s.announceCounts(now, r.store.View())
 }
 
-func (s *Session) sendPendingCounts(view *store.View) {
+func (s *Session) sendPendingCounts(now time.Time, view *store.View) {
 	c := &s.counts
 	// A failed fsync has discarded the commits of an earlier generation. The next tick then ends the session.
 	isDurable := view.Generation == s.replica.generation &&
@@ -99,7 +106,7 @@ func (s *Session) sendPendingCounts(view *store.View) {
 		counts = append(counts, wire.Count{Last: block.Dot{Writer: entry.Writer, Sequence: entry.Count}, Check: uint64(entry.Check)})
 	}
 	if c.pending = nil; !slices.Equal(counts, c.sent) {
-		c.sent = counts
+		c.sent, c.sentAt = counts, now
 		s.queue(&wire.Counts{Entries: counts})
 	}
 }

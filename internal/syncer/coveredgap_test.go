@@ -22,3 +22,37 @@ func TestStagedBlockMergesAfterAPruneHasCoveredItsMissingParent(t *testing.T) {
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has both writes of the relay", func() bool { return tablet.hasKey("parent") && tablet.hasKey("child") })
 }
+
+// The tablet has merged "child" above a parent that its count covers. The relay has that parent staged, and no node has its parent.
+func TestStateCrossesAGapThatThePeerHasSkipped(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
+	author.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 2, "absent")
+	author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "parent")
+	author.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 4, "child")
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 5, "clone")
+	relay.copyLog(tablet)
+	tablet.pruneLog()
+	tablet.copyBlocks(author, store.Range{First: 3, End: 4})
+	relay.copyBlocks(author, store.Range{First: 2, End: 3})
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the relay has the tablet's head", func() bool { return relay.hasKey("child") })
+}
+
+// The tablet stores one branch, so the snapshot with the other has raised no count. A child on that branch then arrives as a block.
+func TestMissingBlockOfACloneIsCoveredByAMergedState(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	author, tablet := network.addNode("author", false), network.addNode("tablet", false)
+	for sequence := uint64(1); sequence <= 2; sequence++ {
+		author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 1+sequence, "first")
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 5+sequence, "second")
+	}
+	author.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 10, "later")
+	relay := network.addNodeFromStateWithRole("relay", true, author)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has the relay's state", func() bool { return tablet.hasKey("later") })
+	tablet.copyBlocks(author, store.Range{First: 2, End: 3})
+	network.maintainUntil(time.Minute, "nothing is staged", func() bool { return tablet.store.View().StagedCount == 0 })
+}

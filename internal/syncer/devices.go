@@ -267,7 +267,7 @@ func (r *Replica) observeDevices(now time.Time) uint64 {
 	lagBlocks := r.countLagBlocks(view)
 	r.raiseOwnMark()
 	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
-		Version: r.config.Release, OwnHealth: r.devices.health, LastContact: now,
+		Version: r.config.Release, OwnHealth: r.getOwnHealth(), LastContact: now,
 		SharedCount: view.BlockCount, LagBlocks: lagBlocks, UnreplicatedBlocks: view.Replication.UnreplicatedCount,
 		Position: readiness.MakePosition(r.config.RunID, r.readiness.machine.GetCurrent(), view.BlockCount),
 	}, false)

@@ -228,6 +228,9 @@ func (r *Replica) eraseExpired(ctx context.Context, now time.Time) (more bool, e
 			return false, err
 		}
 	}
+	if err := r.eraseLayers(now); err != nil {
+		return false, err
+	}
 	r.expirePins()
 	if e.progress, e.isErased = nil, e.erasedEnd < e.boundaries[0].end; e.isErased {
 		return true, nil

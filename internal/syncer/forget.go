@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/backoff"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -13,6 +15,9 @@ const (
 	keysPerPrunedBlock = 4
 	// maxForgetInterval applies after any pruning, since one block may supersede thousands of versions, and a low disk prunes too often to count blocks.
 	maxForgetInterval = time.Hour
+
+	// forgetterSetting keeps a start from repeating the scan, which takes as long as several catch-ups.
+	forgetterSetting = "forgetter"
 )
 
 // forgetter removes the void markers of purges and the older names of each key. It belongs to the caller of Maintain.
@@ -23,6 +28,28 @@ type forgetter struct {
 	// stepCount counts its steps. It has passed the keys up to lastKey, which is nil once it has ended.
 	stepCount uint64
 	lastKey   []byte
+	isLoaded  bool
+}
+
+// loadForgetter ignores a setting that it cannot use, which costs one scan.
+func (r *Replica) loadForgetter() forgetter {
+	saved, _ := r.store.GetSetting(forgetterSetting)
+	reader := codec.NewReader(saved)
+	timeline, f := reader.Uint(), forgetter{prunedEnd: reader.Uint(), collectedEnd: reader.Uint(), stepCount: reader.Uint(), isLoaded: true}
+	if f.lastKey = append([]byte(nil), reader.Rest()...); reader.Err() != nil || f.prunedEnd > r.store.View().GetPrunedEnd() {
+		return forgetter{isLoaded: true}
+	}
+	// A rebuild restores the markers from the log.
+	if timeline != r.Timeline() {
+		f.collectedEnd = 0
+	}
+	return f
+}
+
+func (r *Replica) saveForgetter() error {
+	f := &r.forgetter
+	encoded := append(codec.AppendUints(nil, r.Timeline(), f.prunedEnd, f.collectedEnd, f.stepCount), f.lastKey...)
+	return r.store.PutSettings(store.Setting{Name: forgetterSetting, Value: encoded})
 }
 
 // forgetSuperseded does one step of a scan, if one is due, and reports whether there is more.
@@ -30,6 +57,13 @@ func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 	f, view := &r.forgetter, r.store.View()
 	if r.State() != StateReady || r.store.HasDamagedIndex() {
 		return false
+	}
+	// A full step takes seconds, for which the merge of layers would wait. A start usually precedes a catch-up.
+	if r.layerClient.GetStatus().IsActive || view.BlockCount > store.ForgetStepKeys && now.Sub(r.startedAt).Abs() < download.SenderReturnTimeout {
+		return false
+	}
+	if !f.isLoaded {
+		*f = r.loadForgetter()
 	}
 	next := *f
 	if f.lastKey == nil {
@@ -39,7 +73,7 @@ func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 		if !isOverdue && (!hasPruned && view.Purges.CollectedEnd == f.collectedEnd || r.isRepairRecent(now)) {
 			return false
 		}
-		next = forgetter{startedAt: now, prunedEnd: view.GetPrunedEnd(), collectedEnd: view.Purges.CollectedEnd}
+		next = forgetter{startedAt: now, prunedEnd: view.GetPrunedEnd(), collectedEnd: view.Purges.CollectedEnd, isLoaded: true}
 	}
 	// The removals of the last step need a compaction first.
 	if f.lastKey != nil && r.store.GetSpace().GetLevel() >= store.SpaceExhausted {
@@ -51,7 +85,12 @@ func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 		return false
 	}
 	next.stepCount++
-	*f = next
+	// A scan of one step costs less to repeat than to record.
+	if *f = next; f.stepCount > 1 {
+		if err := r.saveForgetter(); err != nil {
+			r.logger.Debug("cannot save the progress of forgetting names", "error", err)
+		}
+	}
 	return f.lastKey != nil
 }
 

@@ -10,6 +10,45 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
+func TestScanForOldNamesContinuesAcrossRestartsAndIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	const blockKeyCount = 1024
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", false)
+	// The scan takes three steps.
+	for first := 0; first <= 2*store.ForgetStepKeys; first += blockKeyCount {
+		write := &store.Write{Author: "writer", Now: time.UnixMilli(2)}
+		for index := range blockKeyCount {
+			write.Operations = append(write.Operations, store.Operation{Key: fmt.Appendf(nil, "%06d", first+index), Value: []byte("1")})
+		}
+		requireNoError(t, tablet.store.Write(write))
+	}
+	tablet.pruneLog()
+	restart := func() {
+		requireNoError(t, tablet.store.Sync())
+		tablet.close()
+		tablet.open()
+	}
+	expectStep := func(expectedMore bool, expectedCount uint64) {
+		t.Helper()
+		if more := tablet.forgetSuperseded(network.now); more != expectedMore || tablet.forgetter.stepCount != expectedCount {
+			t.Fatalf("more is %t after %d steps, expected %t after %d", more, tablet.forgetter.stepCount, expectedMore, expectedCount)
+		}
+	}
+	expectStep(true, 1)
+	expectStep(true, 2)
+	restart()
+	expectStep(false, 3)
+	restart()
+	expectStep(false, 3)
+
+	// Later pruning starts another scan, at the latest after maxForgetInterval.
+	tablet.write("later", 1)
+	tablet.pruneLog()
+	network.now = network.now.Add(maxForgetInterval)
+	expectStep(true, 1)
+}
+
 // Names grow with every overwrite, so a low disk would fill although its keys and values do not grow.
 func TestLowDiskForgetsTheNamesOfPrunedBlocks(t *testing.T) {
 	t.Parallel()

@@ -8,19 +8,10 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // These tests show bugs of docs/known-issues.md that stall a node or exceed a limit. A failed set-up is still an error.
-
-func TestKnownFaultLinksOfABlockExceedAShortConnection(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.addHeads(block.MaxParents)
-	tablet.copyLog(relay)
-	relay.write("relay", 1)
-	expectFailure(t, network.countShortConnections(tablet, relay, 6000, 20) < 20, "20 connections of 6 kB deliver no block with 256 parents")
-}
 
 // The new values are smaller than the deleted ones.
 func TestKnownFaultFullTabletMissesDeletionsBehindNewValues(t *testing.T) {
@@ -136,4 +127,21 @@ func joinsBesideAFullRecoveringRelay(t *testing.T, connectsDuringRecovery bool) 
 	full.setAvailableBytes(1 << 39)
 	tablet.waitUntilReady()
 	return isReady
+}
+
+func TestKnownFaultPeerThatNeverAnswersKeepsACarrierStaged(t *testing.T) {
+	t.Parallel()
+	_, holder, tablet := carryOverwrittenVersion(t, true)
+	network := tablet.network
+	link := network.connect(tablet, network.addNode("modified", false))
+	network.maintainFor(20 * time.Second)
+	link.holdsFrame = func(frame []byte) bool { return frame[0] == wire.GetKind(&wire.Answer{}) }
+	network.connect(tablet, holder)
+	for range time.Minute / stepInterval {
+		link.sent = slices.DeleteFunc(link.sent, link.holdsFrame)
+		network.stepWithMaintenance()
+	}
+	expectFailure(t, tablet.hasKey("marker/0"), "the carrier stays staged")
+	link.close(nil)
+	network.maintainUntil(time.Minute, "the carrier merges without that peer", func() bool { return tablet.hasKey("marker/0") })
 }

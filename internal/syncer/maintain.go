@@ -10,15 +10,27 @@ import (
 // Maintain does one step of the slow work that is due: repairing, installing a snapshot, or
 // pruning. It reports whether there is more. One goroutine calls it, about once a second.
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
+	// Each extent of a layer asks for a step, and the other work would delay its merge.
+	more = r.advanceLayers(now)
+	if r.layerClient.GetStatus().IsActive && now.Sub(r.maintainedAt).Abs() < time.Second {
+		return more
+	}
+	r.maintainedAt = now
+	return r.maintainStore(ctx, now) || more
+}
+
+func (r *Replica) maintainStore(ctx context.Context, now time.Time) (more bool) {
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
 	r.maintainVerificationRecord(now)
+	r.maintainUndecided()
 	if err := r.maintainJournal(now); err != nil {
 		r.logger.Debug("cannot update the journal yet", "error", err)
 	}
 	hasDiskWork := r.maintainDisk(ctx, now)
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
 	r.server.TrimSegments()
+	hasDiskWork = r.maintainLibrary(ctx, now) || hasDiskWork
 	r.mutex.Lock()
 	step := r.snapshotClient.GetStep()
 	r.mutex.Unlock()

@@ -92,3 +92,23 @@ func TestRelayTellsAMeteredTabletThatItIsLate(t *testing.T) {
 		network.runUntil(lateRelayAge, "the relay recovers from "+name, func() bool { return !end.peer.sentReport.IsLate })
 	}
 }
+
+func TestMeteredTabletAnnouncesItsWritesOncePerBatch(t *testing.T) {
+	t.Parallel()
+	const writeCount, interval = 40, 1500 * time.Millisecond
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	tablet, end := connectMeteredTablet(network, relay)
+	end.peer.sentKinds = [256]int{}
+	for index := range writeCount {
+		relay.write(fmt.Sprint("relay", index), 1)
+		tablet.write(fmt.Sprint("own", index), 1)
+		expected := tablet.store.View().BlockCount
+		network.runUntil(200*time.Millisecond, "the mark has the write", func() bool { return relay.devices.table.GetMark("tablet").MergedCount >= expected })
+		network.runFor(interval)
+	}
+	if count, limit := end.peer.countSent(&wire.Announce{}), int(writeCount*interval/tree.MeteredInterval)+5; count > limit {
+		t.Errorf("the tablet sent %d announcements, expected at most %d", count, limit)
+	}
+	network.runUntil(2*tree.MeteredInterval, "the last announcement", func() bool { return end.offer.latest.Digest == relay.store.View().Digest() })
+}

@@ -46,7 +46,7 @@ func (s *Session) announceChanges(now time.Time, includesProgress bool) {
 	}
 	a.SalvagedBlocks = replication.UnmergedCount
 	if s.peer.IsRelay {
-		a.OwnHealth = r.devices.health
+		a.OwnHealth = r.getOwnHealth()
 	}
 	sent := &s.offer.sent
 	hasProgress := a.Digest != sent.Digest || a.End != sent.End || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.StateDigest != sent.StateDigest
@@ -64,7 +64,10 @@ func (s *Session) announceChanges(now time.Time, includesProgress bool) {
 	}
 	a.Confirmed = r.listConfirmedCounts(replication)
 	s.offer.pacer.recordAnnouncement(now, &a, sent, now.Sub(s.offer.sentAt))
-	s.offer.sent, s.offer.sentAt = a, now
+	s.offer.sent, s.offer.sentAt, s.offer.pacer.remoteBytes = a, now, view.MergedBytes-view.LocalBytes
+	if s.delaysCounts(now) && view.End > s.counts.readEnd && len(s.counts.request.Writers) > 0 {
+		s.requestCountRead()
+	}
 	if !s.isSparse(now) { // A standby would otherwise be pinged after each announcement, since its own are as rare.
 		s.edge.RecordUpdate(now)
 	}

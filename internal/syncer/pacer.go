@@ -173,6 +173,7 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 					s.checkAnnouncement(now, true)
 				}
 				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
+					s.sendProgress(now)
 					s.driver.Wake()
 				}
 			}

@@ -3,21 +3,19 @@ package syncer
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
-	// Each pinned view holds up to two memtables, a cache file, and index files that compaction has replaced.
+	// Each pinned view holds up to two memtables, and index files that compaction has replaced.
 	maxRelayPins, maxTabletPins = 4, 2
 	// The idle timeouts are how long a receiver can be away and still resume with the same view.
 	relayPinIdleTimeout, tabletPinIdleTimeout = 15 * time.Minute, 2 * time.Minute
@@ -37,7 +35,6 @@ type pinnedView struct {
 	*store.Pin
 	// digest is that of its target.
 	digest    block.ID
-	cache     *snapshot.Cache
 	createdAt time.Time
 	// isEvicted says that a newer view has replaced this one. Its users are refused their next chunk, and continue with another view.
 	isEvicted atomic.Bool
@@ -54,12 +51,6 @@ type pinnedView struct {
 type snapshotServer struct {
 	mutex sync.Mutex
 	pins  []*pinnedView
-	// pinCount numbers the cache files.
-	pinCount int
-}
-
-func (r *Replica) getCacheDirectory() string {
-	return r.config.FS.PathJoin(r.config.Directory, "snapshot-cache")
 }
 
 func (v *pinnedView) containsAll(refs []block.Ref) bool {
@@ -164,16 +155,13 @@ func (r *Replica) addPin(now time.Time, request *wire.SnapshotOpen) (*pinnedView
 	if len(server.pins) == maxPins {
 		server.pins[0].isEvicted.Store(true)
 	}
-	server.pinCount++
-	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getCacheDirectory(), fmt.Sprint(server.pinCount)), pack.TargetBytes)
-	view := &pinnedView{Pin: pin, digest: snapshot.NewTarget(pin.View).Digest, cache: cache, createdAt: now}
+	view := &pinnedView{Pin: pin, digest: snapshot.NewTarget(pin.View).Digest, createdAt: now}
 	server.pins = append(server.pins, view)
 	return view, nil
 }
 
 func (v *pinnedView) close() {
-	_ = v.Close()       // A pin only reads.
-	_ = v.cache.Close() // The next start removes what remains.
+	_ = v.Close() // A pin only reads.
 }
 
 func (r *Replica) releaseIdlePins(now time.Time) {

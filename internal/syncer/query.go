@@ -55,12 +55,13 @@ func (t *queryTable) takeHandler(answer *wire.Answer) (answerHandler, error) {
 	if index < 0 {
 		return nil, fmt.Errorf("peer answered query %d, which was not sent or is answered", answer.RequestID)
 	}
-	query, expectedCount := t.open[index], len(t.open[index].Refs)
+	query := t.open[index]
+	blockCount, versionCount := len(query.Refs), len(query.Versions)
 	if answer.IsRefused {
-		expectedCount = 0
+		blockCount, versionCount = 0, 0
 	}
-	if len(answer.Bits) != expectedCount {
-		return nil, fmt.Errorf("peer answered for %d blocks, expected %d", len(answer.Bits), expectedCount)
+	if len(answer.Bits) != blockCount || len(answer.Verdicts) > versionCount || len(answer.Verdicts) < min(1, versionCount) {
+		return nil, fmt.Errorf("peer answered for %d blocks and %d versions, expected %d and up to %d", len(answer.Bits), len(answer.Verdicts), blockCount, versionCount)
 	}
 	t.open = slices.Delete(t.open, index, index+1)
 	return query.onAnswer, nil
@@ -94,14 +95,16 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		return s.answerClaim(now, query)
 	case query.Predicate == wire.PredicateReadable, query.Predicate == wire.PredicateInSnapshot:
 		return s.queueReadQuery(query)
-	case query.Predicate == wire.PredicateMerged:
+	case query.Predicate == wire.PredicateMerged, query.Predicate == wire.PredicateOnTwoRelays:
 		answer := query.Evaluate(r.isMerged)
 		if unknown := query.Evaluate(r.isMergeUnknown).Bits; slices.Contains(unknown, true) {
 			answer.UnknownBits = unknown
 		}
-		s.queueMergedAnswer(answer)
+		s.queueMergedAnswer(query, answer)
 	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.answerRelayQuery(query)
+	case query.Predicate == wire.PredicateSuperseded:
+		s.answerUndecided(query)
 	case query.Predicate == wire.PredicateAbsent:
 		s.answerAbsence(query)
 	case query.Predicate == wire.PredicateOnRelay:
@@ -113,11 +116,17 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 }
 
 // queueMergedAnswer takes the mutex itself.
-func (s *Session) queueMergedAnswer(answer *wire.Answer) {
-	s.replica.mutex.Lock()
-	defer s.replica.mutex.Unlock()
+func (s *Session) queueMergedAnswer(query *wire.Query, answer *wire.Answer) {
+	r := s.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	answer.NeedsBlocks = s.needsMergedBlocks()
-	s.queue(answer)
+	if query.Predicate == wire.PredicateMerged || answer.NeedsBlocks || !answer.HoldsForAll() {
+		s.queue(answer)
+		return
+	}
+	second := r.chooseSession(func(other *Session) bool { return other.peer.Name != s.peer.Name && other.isStayingRelay() })
+	s.passQueryOn(query, second, &wire.Query{Predicate: wire.PredicateMerged, Refs: query.Refs})
 }
 
 // forwardQuery asks the next hop, and returns its answer or else a refusal. HopLimit ends a loop of a changing tree.
@@ -125,17 +134,25 @@ func (s *Session) forwardQuery(query *wire.Query) {
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	refusal, next := query.Refuse(), r.upstream
+	next := r.upstream
 	if s == r.upstream && query.Predicate == wire.PredicateOnRelay {
-		next = r.chooseRelayBranch()
+		next = r.chooseSession((*Session).isRelayBranch)
 	}
-	if next == nil || query.HopLimit == 0 || len(next.queries.open) >= maxOpenQueries {
+	if query.HopLimit == 0 {
+		next = nil
+	}
+	s.passQueryOn(query, next, &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1, Origin: query.Origin})
+}
+
+// passQueryOn answers query as next answers forwarded. It refuses it if next is nil or gives no answer.
+func (s *Session) passQueryOn(query *wire.Query, next *Session, forwarded *wire.Query) {
+	refusal := query.Refuse()
+	if next == nil || len(next.queries.open) >= maxOpenQueries {
 		s.queue(refusal)
 		return
 	}
-	forwarded := &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1, Origin: query.Origin}
-	next.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
-		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits})
+	next.sendQuery(forwarded, s.replica.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
+		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits, UnknownBits: answer.UnknownBits, NeedsBlocks: answer.NeedsBlocks})
 	})).onClose = func() { s.queue(refusal) }
 }
 

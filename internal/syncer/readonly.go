@@ -13,7 +13,8 @@ import (
 
 var errReadOnlyUpload = errors.New("the peer sends blocks, and its grant lets it only read")
 
-// handleReadOnly takes the messages with which a read-only peer would offer or vouch for blocks. It takes the mutex itself.
+// handleReadOnly takes the messages with which a read-only peer would offer or vouch for blocks, and the requests of one that is leaving.
+// It takes the mutex itself.
 func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled bool, err error) {
 	switch m := message.control.(type) {
 	case nil:
@@ -35,8 +36,12 @@ func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled boo
 		return m.Name != s.peer.Name || m.IsRelay, nil
 	case *wire.Counts, *wire.Pruned, *wire.Gaps, *wire.VerifyRequest:
 		return true, nil
+	case *wire.Hello, *wire.Ping, *wire.Pong, *wire.Route, *wire.Rows, *wire.Mark, *wire.HeadsRequest:
+		return false, nil
+	case *wire.Query:
+		return s.peer.IsLeavingReader && m.Predicate != wire.PredicateMerged && m.Predicate != wire.PredicateOnTwoRelays, nil
 	}
-	return false, nil
+	return s.peer.IsLeavingReader, nil
 }
 
 // hasAnnounced reports whether the peer has accepted the session and described itself, also if it is read-only.
@@ -56,5 +61,38 @@ func (s *Session) mayFetch() bool {
 func (r *Replica) SetDownloadsPaused(isPaused bool) {
 	if r.isDownloadPaused.Swap(isPaused) != isPaused {
 		sendSignal(r.tickRequests)
+	}
+}
+
+// surplusCheck finds out whether this node, as a reader, has blocks that the connected relays lack. They take none from it, so that
+// lasts if their only other copy is lost. Replica.mutex guards it.
+type surplusCheck struct {
+	// check is nil once a relay has confirmed the heads.
+	check *CopyCheck
+	// since is zero unless a relay has denied them.
+	since time.Time
+}
+
+// restartSurplusCheck runs at the start and at the end of the session. A relay loses no block during one.
+func (s *Session) restartSurplusCheck() {
+	switch r := s.replica; {
+	case s.peer.IsRelay && s.peer.IsSelfReadOnly:
+		r.surplus.check = r.NewCopyCheck()
+		r.surplus.check.RequireRelays(1)
+	case s.peer.IsRelay:
+		r.surplus = surplusCheck{}
+	}
+}
+
+func (r *Replica) updateSurplus(now time.Time) {
+	c := &r.surplus
+	if c.check == nil || c.check.advanceProofs(now) {
+		*c = surplusCheck{}
+		return
+	}
+	for _, proof := range c.check.proofs {
+		if proof.lacksBlocks && c.since.IsZero() {
+			c.since = now
+		}
 	}
 }

@@ -106,8 +106,10 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 	r.mutex.Lock()
 	hasCaughtUp := r.hasCaughtUp() || r.State() == StateReady && !needsAncestor
 	r.mutex.Unlock()
-	if view := r.store.View(); err == nil && hasCaughtUp && view.End > 0 && !view.IsSweeping {
-		err = r.store.CarryRetired(ctx, now)
+	if view := r.store.View(); err == nil && hasCaughtUp && view.End > 0 && !view.IsSweeping && len(r.store.ListUndecided()) == 0 {
+		if err = r.store.CarryRetired(ctx, now); errors.Is(err, store.ErrUndecided) {
+			sendSignal(r.tickRequests) // The tick sends the query.
+		}
 	}
 	if r.isRestoringWrites.Store(r.store.NeedsCarry()); needsCarry && !r.isRestoringWrites.Load() {
 		sendSignal(r.tickRequests)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/retirement"
 	"github.com/norvane/dagkv/internal/wire"
@@ -87,5 +88,33 @@ func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
 	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.hasRetiredStore() })
 	if !tablet.hasKey("key/19") || tablet.store.View().Horizon.End == 0 {
 		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
+	}
+}
+
+// A list of hundreds of heads fills a connection of 50 kB, and each new connection repeats the questions.
+func TestAnswerOmitsTheHeadsThatTheAskerHas(t *testing.T) {
+	t.Parallel()
+	for expectedCount, hasEqualHeads := range []bool{true, false} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		relay.write("shared", 1)
+		tablet.copyLog(relay)
+		if !hasEqualHeads {
+			relay.write("newer", 1)
+		}
+		tablet.close()
+		tablet.open(makeStateSetting(readiness.Durable{State: StateRecovering}, 0))
+		tablet.SetSeedsTried()
+		headCount := 0
+		network.onMessage = func(receiver *testEnd, m *Message) {
+			if answer, isAnswer := m.control.(*wire.Heads); isAnswer && receiver.node == tablet {
+				headCount = max(headCount, len(answer.Refs))
+			}
+		}
+		network.connect(tablet, relay)
+		network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
+		if tablet.requireStateOf(relay, "shared/0"); headCount != expectedCount {
+			t.Errorf("with hasEqualHeads = %t, an answer has %d heads, expected %d", hasEqualHeads, headCount, expectedCount)
+		}
 	}
 }

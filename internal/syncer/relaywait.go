@@ -94,14 +94,14 @@ func (s *Session) isRelayBranch() bool {
 	return s.fetch.Relation == RelationSubscriber && (s.peer.IsRelay || s.offer.latest.LeadsToRelay)
 }
 
-// chooseRelayBranch returns each such subscriber in turn, or nil.
-func (r *Replica) chooseRelayBranch() *Session {
-	branches := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return !s.isRelayBranch() })
-	if len(branches) == 0 {
+// chooseSession returns each eligible session in turn, or nil.
+func (r *Replica) chooseSession(isEligible func(*Session) bool) *Session {
+	eligible := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return !isEligible(s) })
+	if len(eligible) == 0 {
 		return nil
 	}
 	r.relayQueries.forwardedCount++
-	return branches[r.relayQueries.forwardedCount%len(branches)]
+	return eligible[r.relayQueries.forwardedCount%len(eligible)]
 }
 
 // answerRelayQuery runs on a relay, and takes the mutex itself. It refuses its own query, which a changing tree may forward back to it.

@@ -21,6 +21,8 @@ import (
 	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/layer"
+	"github.com/norvane/dagkv/internal/layersync"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/readiness"
@@ -34,6 +36,9 @@ import (
 // checkInterval paces timeouts, offers and scheduling.
 const checkInterval = 200 * time.Millisecond
 
+// obsoleteCacheName is a directory of Config.Directory in which earlier releases kept the chunks that they sent.
+const obsoleteCacheName = "snapshot-cache"
+
 // Config configures a Replica.
 type Config struct {
 	Name    string
@@ -46,6 +51,8 @@ type Config struct {
 	Directory string
 	// SegmentDirectory holds a relay's encoded segments of the log.
 	SegmentDirectory string
+	// LayerDirectory holds the layers that a relay serves. Without it, the relay has none.
+	LayerDirectory string
 	// RunID is a random number that differs in each run of the process.
 	RunID uint64
 	// ExpectsInbound makes a joining or recovering node wait for peers that dial it.
@@ -60,6 +67,8 @@ type Config struct {
 	IsRevoked func(name string) bool
 	// IsUnlistedRelay is readiness.Identity.IsUnlisted, under the same rules.
 	IsUnlistedRelay func(name string) bool
+	// IsStayingRelay, under the same rules, reports whether a relay holds the dataset and is not leaving it.
+	IsStayingRelay func(name string) bool
 	// GetHealth returns what the relays report for this node. Only Tick calls it.
 	GetHealth func(now time.Time) readiness.OwnHealth
 	// Release is the version of dagkv that they report.
@@ -87,8 +96,12 @@ type Config struct {
 	DictionaryEditBytes int
 	// SegmentBlocks replaces the size of a segment unless it is 0, for simulation.
 	SegmentBlocks uint64
+	// CutBlocks replaces the interval between two cuts unless it is 0, for tests.
+	CutBlocks uint64
 	// UsesAllEdits uses edits however little they save, for simulation.
 	UsesAllEdits bool
+	// OffersAllLayers does the same for layers.
+	OffersAllLayers bool
 	// OmittedCapabilities makes the node act like a build without them, for simulation.
 	OmittedCapabilities []wire.Capability
 	Logger              *slog.Logger
@@ -110,7 +123,11 @@ type Replica struct {
 	partials     *transfer.PartialSet
 	dictionaries pack.DictionarySet
 	files        *files.Exchange
+	layerClient  *layersync.Client
 	attachments  *attachment.Service
+	// layers is nil unless this node serves layers. libraryRequests signals that it has work.
+	layers          *layer.Library
+	libraryRequests chan struct{}
 
 	totals totals
 	ticked tickSignal
@@ -136,6 +153,8 @@ type Replica struct {
 	digester                          stateDigester
 	maintenanceRequests, tickRequests chan struct{}
 	maintenanceMutex                  sync.Mutex
+	// maintainedAt is the last call of Maintain that did more than merge layers.
+	maintainedAt time.Time
 
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
 	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the
@@ -159,8 +178,10 @@ type Replica struct {
 	gaps            gapTracker
 	waiters         []*blockWaiter
 	relayQueries    relayQueryState
+	surplus         surplusCheck
 	pruning         pruning
 	verifier        verifier
+	undecided       undecidedState
 	space           spaceState
 	hints           fetchHints
 	pacers          pacerSet
@@ -228,12 +249,14 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptRebuild(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
+	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), r.openLayerClient(now), config.FS.RemoveAll(config.FS.PathJoin(config.Directory, obsoleteCacheName))); err != nil {
 		return nil, err
 	}
+	_ = r.store.FindUndecidedCarriers()                // A full disk must not prevent a start, and a state merge finds them too.
 	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a rebuild are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
 	r.saveRecord(now)
+	r.openLibrary()
 	r.store.SetMergeHook(r.recordMerge)
 	r.isRestoringWrites.Store(r.store.NeedsCarry())
 	r.updateHints()
@@ -263,6 +286,10 @@ func (r *Replica) SetLostBlocks(lost []block.Hash) {
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {
 	r.server.Close()
+	r.layerClient.Close()
+	if r.layers != nil {
+		r.layers.Close()
+	}
 	_ = r.digester.closePin() // A pin only reads.
 	r.closePins(func(*pinnedView) bool { return true })
 	if saved := r.snapshotFiles.download; saved != nil {
@@ -406,10 +433,12 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	if !now.Before(r.gaps.nextCheck) {
 		r.queryDistantRelay()
 	}
+	r.updateSurplus(now)
 	r.checkRows(now)
 	r.checkGaps(now)
 	r.reviewSender(now)
 	r.updateVerification(now)
+	r.askAboutUndecided()
 	r.adaptUploadInterval(now)
 	r.askAboutPruning(now)
 	r.updateFill(now)

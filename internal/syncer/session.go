@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/files"
+	"github.com/norvane/dagkv/internal/layer"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
@@ -34,6 +35,8 @@ type Peer struct {
 	IsUnsolicited bool
 	// IsReadOnly says that no block may be taken from the peer, and IsSelfReadOnly that the peer takes none from this node.
 	IsReadOnly, IsSelfReadOnly bool
+	// IsLeavingReader says that a read-only peer gets no data either, and may only ask which blocks are merged here.
+	IsLeavingReader bool
 	// Genesis, unless it is zero, is the only dataset that either end may have.
 	Genesis block.ID
 }
@@ -70,6 +73,7 @@ type Session struct {
 	files          *files.Peer
 	// attachments is nil before the hello, and on a replica without that service. Handle owns it.
 	attachments *attachment.Peer
+	layerPeer   layer.Peer
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -110,6 +114,7 @@ type Session struct {
 	rows                rowSession
 	lag                 lagState
 	snapshot            snapshotSession
+	layers              layerSession
 	repair              repairSession
 	fill                fillSession
 	holeQuery           holeQuery
@@ -138,6 +143,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	defer r.mutex.Unlock()
 	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay, driver.Link.GetHandshakeRoundTrip())
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
+	s.restartSurplusCheck()
 	s.fetch = r.scheduler.AddPeer(peer.Name, peer.IsRelay)
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
@@ -168,7 +174,9 @@ func (s *Session) Close(now time.Time) {
 	defer r.mutex.Unlock()
 	s.recordDisconnect(now)
 	s.recordUnresolvedPack()
+	s.closeLayers()
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
+	s.restartSurplusCheck()
 	if r.sessionsByName[s.peer.Name] == s {
 		delete(r.sessionsByName, s.peer.Name)
 	}
@@ -261,9 +269,15 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 			return nil, false, err
 		}
 		fragments = s.sender.TakeFragments(now)
-		more = len(fragments) > 0
+		// The blocks before a layer are no more urgent than its file, which can use the link while they wait for credit.
+		if more = len(fragments) > 0; more || !s.sender.HasOfferedLayers() {
+			return fragments, more, nil
+		}
+	}
+	if frame := s.readContentReply(); frame != nil {
+		fragments, more = [][]byte{frame}, true
 	} else if frame, hasRequests := s.files.ReadReply(s.sender.Size.GetMessageLimit()); frame != nil || hasRequests {
-		// Files use the connection only while no pack is being sent, and one frame at a time.
+		// Files go one frame at a time, so that a new pack need not wait.
 		if more = more || hasRequests; frame != nil {
 			fragments = [][]byte{frame}
 		}
@@ -345,6 +359,12 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	case *wire.Counts:
 		s.handleCounts(now, m)
 		return nil
+	case *wire.LayerOffer:
+		return s.handleLayerOffer(now, m)
+	case *wire.Contents:
+		return s.handleContents(m)
+	case *wire.LayerCatalog:
+		return s.handleLayerCatalog(m)
 	case *wire.FileRequest, *wire.FileData, *wire.FileRefused:
 		return s.files.Handle(now, m)
 	case *wire.AttachmentQuery, *wire.AttachmentAnswer, *wire.AttachmentChange:
@@ -409,6 +429,8 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		err = s.handleDeviceSummary(m)
 	case *wire.Fetch, *wire.Stop, *wire.Credit, *wire.Deltas, *wire.ValueRequest:
 		err = s.handleSendControl(now, m)
+	case *wire.ContentRequest:
+		err = s.handleContentRequest(m)
 	case *wire.Repair:
 		err = s.handleRepairRequest(m)
 	case *wire.Fill:

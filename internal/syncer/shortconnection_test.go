@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -57,6 +58,37 @@ func TestShortConnectionsMakeProgress(t *testing.T) {
 	relay.writeRandom(50, 1<<10)
 	if count := network.countShortConnections(tablet, relay, 3000, 60); count > 2 {
 		t.Errorf("the first block of 1 kB takes %d connections of 3 kB, expected at most 2", count)
+	}
+}
+
+// The links of such a block take about 9 kB.
+func TestLinksOfABlockAreResumed(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		isUpload                              bool
+		valueBytes, connectionBytes, maxCount int
+	}{{false, 10, 6000, 6}, {true, 10, 6000, 6}, {false, 10, 3000, 19}, {false, 20 << 10, 6000, 19}, {true, 1 << 20, 30_000, 60}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			network := newTestNetwork(t)
+			relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+			relay.addHeads(block.MaxParents)
+			tablet.copyLog(relay)
+			writer := relay
+			if test.isUpload {
+				writer = tablet
+			}
+			writer.writeRandom(1, test.valueBytes)
+			network.step()
+			count := 0
+			for ; !tablet.hasKey("random/0") || !relay.hasKey("random/0"); count++ {
+				if count == test.maxCount {
+					t.Fatalf("%d connections deliver no block with %d parents", count, block.MaxParents)
+				}
+				network.runShortConnection(tablet, relay, test.connectionBytes)
+			}
+			t.Log("connections:", count)
+		})
 	}
 }
 

@@ -37,8 +37,10 @@ func (h downloadHost) ListPeers() iter.Seq[download.Peer] {
 	}
 }
 
-func (h downloadHost) AllowsDownload() bool { return h.allowsDownload() }
-func (h downloadHost) PrefersBlocks() bool  { return h.config.IsRelay && !h.acceptsOptionalState() }
+func (h downloadHost) AllowsDownload() bool {
+	return h.allowsDownload() && !h.layerClient.GetStatus().IsActive
+}
+func (h downloadHost) PrefersBlocks() bool { return h.config.IsRelay && !h.acceptsOptionalState() }
 
 // HasTarget is false for the download of a verification once another state is needed.
 func (h downloadHost) HasTarget() bool {
@@ -66,6 +68,7 @@ func (h downloadHost) GetProgress() download.Progress {
 	return download.Progress{
 		LocalBlockCount: h.store.View().BlockCount, TargetBlockCount: f.targetBlockCount,
 		SavedBytes: f.savedBytes.Load(), Fraction: float64(f.permille.Load()) / wire.MaxPermille, TailBytes: f.tailBytes,
+		LaterBytes: max(0, f.savedBytes.Load()-f.permilleBytes),
 	}
 }
 
@@ -75,7 +78,7 @@ func (h downloadHost) IsDrained(now time.Time) bool {
 }
 
 func (h downloadHost) StartInstallation(now time.Time) bool {
-	if h.awaitCarriedBlocks(now) || !h.IsDrained(now) {
+	if h.awaitCarriedBlocks(now) || !h.IsDrained(now) || len(h.store.ListUndecided()) > 0 {
 		return false
 	}
 	h.requestMaintenance()
@@ -115,7 +118,15 @@ func (s *Session) requestState(now time.Time, purpose download.Purpose) {
 	s.replica.snapshotClient.Request(now, s.peer.Name, purpose)
 }
 
-func (r *Replica) isDownloading() bool { return r.snapshotClient.GetStep() != download.StepNone }
+// isDownloading reports whether a download by key ranges has a sender, or a catch-up by layers is active.
+func (r *Replica) isDownloading() bool {
+	return r.snapshotClient.GetStep() != download.StepNone || r.layerClient.GetStatus().IsActive
+}
+
+// hasSavedSnapshot reports whether a download by key ranges that is no verification has begun.
+func (r *Replica) hasSavedSnapshot() bool {
+	return r.snapshotFiles.resume.Digest != block.ID{} && r.snapshotFiles.verifiedName == ""
+}
 
 func (s *Session) isSnapshotSender() bool {
 	return s.replica.snapshotClient.GetSender() == downloadPeer{s}
@@ -148,7 +159,8 @@ func (s *Session) endRefusalBackoff(now time.Time) {
 
 // updateDownload advances the download, and suspends the scheduler while anything needs that.
 func (r *Replica) updateDownload(now time.Time) {
-	pausesFetches := r.snapshotClient.Update(now)
+	pausesFetches := r.updateLayers(now)
+	pausesFetches = r.snapshotClient.Update(now) || pausesFetches
 	r.scheduler.IsSuspended = pausesFetches || r.space.suspendsFetches || r.store.View().IsRestaging
 }
 
@@ -186,7 +198,8 @@ func (r *Replica) listReplacedGaps() []block.Ref {
 
 func (s *Session) handleSnapshotProgress(m *wire.SnapshotProgress) {
 	if f := &s.replica.snapshotFiles; s.isSnapshotSender() {
-		if f.permille.Store(m.Permille); len(m.TailBytes) > 0 {
+		f.permille.Store(m.Permille)
+		if f.permilleBytes = f.savedBytes.Load(); len(m.TailBytes) > 0 {
 			f.tailBytes = m.TailBytes
 		}
 	}

@@ -45,6 +45,8 @@ type snapshotFiles struct {
 	savedBytes atomic.Int64
 	// permille is the last wire.SnapshotProgress of this download.
 	permille atomic.Uint64
+	// permilleBytes was savedBytes when that arrived. Replica.mutex guards it.
+	permilleBytes int64
 }
 
 // transition is the part of a step that runs under Replica.mutex.
@@ -176,7 +178,7 @@ func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk, b
 func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (_ transition, err error) {
 	r, f := s.replica, &s.replica.snapshotFiles
 	r.mutex.Lock()
-	gaps, verifiedName := r.listReplacedGaps(), s.getVerifiedName()
+	gaps, verifiedName, pruned := r.listReplacedGaps(), s.getVerifiedName(), slices.Clone(s.gaps.pruned)
 	r.mutex.Unlock()
 	areGapsFilled := len(gaps) > 0 && !slices.ContainsFunc(gaps, r.isAbsent)
 	switch isMerged := r.areMerged(block.ListRefs(chunk.Target.Heads)); {
@@ -184,7 +186,10 @@ func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bo
 		return r.snapshotClient.Leave, nil // Its last blocks are in flight, and the next attempt gets the same view.
 	case verifiedName == "" && (isMerged || areGapsFilled):
 		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
-		return func() { r.snapshotClient.RejectSender(now) }, nil
+		if isMerged {
+			err = r.store.CoverClonedBlocks(pruned)
+		}
+		return func() { r.snapshotClient.RejectSender(now) }, err
 	}
 	if err := s.verifyPurgeClaims(chunk.Target.Purges.Claims); err != nil {
 		return nil, err
@@ -327,6 +332,13 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 		_ = r.store.RequireVerification()
 	}
 	result, err := f.download.Install(ctx)
+	if errors.Is(err, store.ErrUndecided) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.snapshotClient.PostponeInstallation()
+		r.askAboutUndecided()
+		return
+	}
 	if (result.HasSkippedVersion || result.PeerDiffers) && !f.download.IsVerification() {
 		_ = r.store.RequireVerification()
 	}
@@ -356,6 +368,10 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 
 func (r *Replica) finishDownload(now time.Time) {
 	r.snapshotClient.Finish()
+	r.resumeAfterStateMerge(now)
+}
+
+func (r *Replica) resumeAfterStateMerge(now time.Time) {
 	r.recordStateMerge(now)
 	for _, s := range r.sessions {
 		// Fetches that ended at a hole can go on at once, and each follower must be asked about the new hole.
@@ -374,15 +390,10 @@ func (r *Replica) discardUnneededDownload(now time.Time) {
 	}
 	isObsolete, _ := f.download.IsObsolete()
 	r.mutex.Lock()
-	view := r.store.View()
 	// A short RetentionAge must not discard the chunks during a brief outage of the sender. Every erasure may take erasureGracePeriod.
 	timeout := max(r.getAbandonTimeout(), erasureGracePeriod)
-	// The root has no upstream, and compares itself with any peer.
-	isAbandoned := now.Sub(r.snapshotClient.GetLastContact()) > timeout &&
-		slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			return (s == r.upstream || r.upstream == nil) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
-		})
-	isIdle := !r.isDownloading()
+	isAbandoned := now.Sub(r.snapshotClient.GetLastContact()) > timeout && r.hasUpstreamBlocks()
+	isIdle := r.snapshotClient.GetStep() == download.StepNone
 	isUnneeded := isIdle && (isObsolete || isAbandoned)
 	if isUnneeded {
 		f.resume, f.verifiedName = wire.SnapshotOpen{}, ""

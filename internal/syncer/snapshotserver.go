@@ -36,18 +36,25 @@ type snapshotSession struct {
 	refusals download.Refusals
 }
 
-// PrefersSnapshot holds only at a relay: a tablet's blocks may be the only ones, and the relays need them.
+// offersOptionalState holds only at a relay: a tablet's blocks may be the only ones, and the relays need them.
+func (r *Replica) offersOptionalState() bool {
+	return r.config.IsRelay && r.config.SnapshotMinBytes > 0 && r.State() == StateReady && !r.withholdsState.Load()
+}
+
+// getPackEstimator returns what the peer would receive for a stored pack. A relay gets whole values, and so does a tablet with staged blocks.
+func (h senderHost) getPackEstimator() func(positions store.Range, storedBytes int) int64 {
+	if h.sender.AcceptsDeltas() {
+		return h.replica.server.EstimateCompactBytes
+	}
+	return func(_ store.Range, storedBytes int) int64 { return int64(storedBytes) }
+}
+
 func (h senderHost) PrefersSnapshot(backlog store.Range) (prefers, isFinal bool) {
 	r := h.replica
-	if !r.config.IsRelay || r.config.SnapshotMinBytes == 0 || r.State() != StateReady || r.withholdsState.Load() {
+	if !r.offersOptionalState() {
 		return false, false
 	}
-	estimateSentBytes := r.server.EstimateCompactBytes
-	// A relay gets whole values, and so does a tablet with staged blocks.
-	if !h.sender.AcceptsDeltas() {
-		estimateSentBytes = nil
-	}
-	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes, estimateSentBytes), true
+	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes, h.getPackEstimator()), true
 }
 
 // handleSnapshotRequest may replace a SnapshotClose that Next has not taken: that one has no reply to wait for.
@@ -164,11 +171,9 @@ func (s *Session) startRequest(now time.Time, m *wire.SnapshotRequest) error {
 	if err != nil {
 		return err
 	}
-	// The bases of edits take disk space and memory that a tablet lacks.
-	request.AcceptsEdits = request.AcceptsEdits && s.replica.config.IsRelay
 	s.closeProducer()
 	release := s.replica.server.AcquireBulkSlot()
-	s.producer, err = snapshot.NewProducer(s.replica.store, view.Pin, view.cache, request)
+	s.producer, err = snapshot.NewProducer(s.replica.store, view.Pin, request)
 	if release(); err != nil {
 		return err
 	}

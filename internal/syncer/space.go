@@ -174,7 +174,7 @@ func (r *Replica) limitState() (maxBytes uint64) {
 		return 0
 	}
 	space := r.getStateSpace()
-	return uint64(max(1, (space.CountBytesAbove(store.SpaceExhausted)-space.ReserveBytes/8)/2+r.snapshotFiles.savedBytes.Load()))
+	return uint64(max(1, (space.CountBytesAbove(store.SpaceExhausted)-space.ReserveBytes/8)/2+r.snapshotFiles.savedBytes.Load()+r.layerClient.GetStatus().SavedBytes/2))
 }
 
 // requireSpaceForChunk needs snapshotFiles.mutex, and takes Replica.mutex itself. The earlier chunks are always kept.

@@ -19,7 +19,7 @@ type Counters struct {
 
 // totals are the atomic sources of Counters.
 type totals struct {
-	blocksReceived, blocksDuplicate, walksStarted, blocksSkipped, sourceChanges atomic.Uint64
+	blocksReceived, blocksDuplicate, walksStarted, blocksSkipped, sourceChanges, layerInstallations atomic.Uint64
 	// initialSnapshotCount is View.SnapshotCount at New. The count comes from the view, so that it changes together with the state.
 	initialSnapshotCount uint64
 }
@@ -50,6 +50,8 @@ type Status struct {
 	BacklogBlockBytes uint64
 	// LacksRelayRoute says that this tablet knows of a relay, and reaches none, not even through other tablets.
 	LacksRelayRoute bool
+	// AheadOfRelaysSince is zero unless this node only reads the dataset, and has blocks that its relays lack.
+	AheadOfRelaysSince time.Time
 	// AwaitedDevices may hold what a replaced disk has shown, and delay its readiness. IsWaitingForRelays says that one is a relay.
 	AwaitedDevices     []string
 	IsWaitingForRelays bool
@@ -97,9 +99,13 @@ func (r *Replica) Status(maxMissing int) Status {
 	defer r.mutex.Unlock()
 	status.IsSnapshotSuspended = status.SnapshotBytes > 0 && !r.isDownloading() && !r.snapshotClient.AwaitsSender(r.nextCheck)
 	status.IsInstallingSnapshot = r.snapshotClient.GetStep() == download.StepInstalling
+	if layers := r.layerClient.GetStatus(); layers.SavedBytes > 0 && (layers.IsActive || status.SnapshotBytes == 0) {
+		status.SnapshotBytes, status.SnapshotFraction = layers.SavedBytes, float64(layers.ReceivedBytes)/float64(max(1, layers.TotalBytes))
+		status.IsSnapshotSuspended, status.IsInstallingSnapshot = !layers.IsActive, layers.IsInstalling
+	}
 	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.BlockCount)
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
-	status.IsDiskFull = r.space.isFull
+	status.IsDiskFull, status.AheadOfRelaysSince = r.space.isFull, r.surplus.since
 	status.LagBlocks = r.countLagBlocks(view)
 	for _, s := range r.sessions {
 		status.Peers = append(status.Peers, s.describePeer(view))

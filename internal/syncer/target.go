@@ -44,7 +44,7 @@ func (r *Replica) checkHeads(now time.Time, name string, heads []block.Ref) ([]b
 
 // requestHeads sends the results of readiness.Machine.Update.
 func (r *Replica) requestHeads(sourceQuestions []readiness.Question, request readiness.Request) {
-	m := wire.HeadsRequest{RunID: r.config.RunID, RelayDigest: r.devices.table.GetRelayDigest()}
+	m := wire.HeadsRequest{RunID: r.config.RunID, RelayDigest: r.devices.table.GetRelayDigest(), HeadDigest: r.store.View().Digest()}
 	for _, question := range sourceQuestions {
 		s := r.sessionsByName[question.Name]
 		if s.exchangesDevices() {
@@ -114,6 +114,10 @@ func (s *Session) sendHeads(request *wire.HeadsRequest, question readiness.Quest
 		heads = store.ListRefs(view.Heads)
 	} else {
 		digest = heads[0].ID // This equals no digest, so that the current heads replace ambiguous saved ones.
+	}
+	// Hundreds of heads would fill a short connection, although the origin has merged them.
+	if digest == request.HeadDigest {
+		heads = nil
 	}
 	var parts []wire.Heads
 	for _, m := range wire.SplitRows(rows) {

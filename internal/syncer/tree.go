@@ -59,7 +59,7 @@ func (FrameLink) SetReport(tree.Report) {}
 func (s *Session) setEdgeInput() {
 	r := s.replica
 	_, isMidFrame := s.driver.Link.GetLastRead()
-	phase, isDownloading := s.fetch.Phase(), s.isSnapshotSender()
+	phase, isDownloading := s.fetch.Phase(), s.isSnapshotSender() || s.isLayerSender()
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
 		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly || s.peer.IsReadOnly, IsFull: s.offer.latest.IsFull,

@@ -10,7 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
+	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -384,10 +384,11 @@ func TestStagedFormat1WriteBelowAKnownOneIsNotCarried(t *testing.T) {
 }
 
 // countVersionsAfterAnOfflineUpgrade returns a tablet to a relay that has taken a snapshot in place of 40 overwrites of the tablet's version.
-// Every descendant of that version with a dot is an unsent write. hadVersion says that the relay had merged it before the snapshot.
-func countVersionsAfterAnOfflineUpgrade(t *testing.T, hadVersion bool) int {
+// Every descendant of that version with a dot is an unsent write. hadVersion says that the relay had merged it before the snapshot,
+// and reachesSource that it is connected to a relay with all names.
+func countVersionsAfterAnOfflineUpgrade(t *testing.T, hadVersion, reachesSource bool) int {
 	network := newTestNetwork(t)
-	source, relay, tablet := network.addNode("source", false), network.addNode("relay", true), network.addNode("tablet", false)
+	source, relay, tablet := network.addNode("source", reachesSource), network.addNode("relay", true), network.addNode("tablet", false)
 	relay.copyLog(source)
 	source.writeLegacy("key", 10)
 	tablet.copyLog(source)
@@ -404,7 +405,11 @@ func countVersionsAfterAnOfflineUpgrade(t *testing.T, hadVersion bool) int {
 	end := network.connect(relay, network.addNodeFromState("nameless", source))
 	network.maintainUntil(time.Minute, "the relay has the last write", func() bool { return relay.hasKey("last/0") })
 	end.close(nil)
-	relay.requireVersionsOf(source, "key")
+	if relay.requireVersionsOf(source, "key"); reachesSource {
+		source.SetLostBlocks([]block.Hash{source.readLink(source.store.View().End - 2).Hash}) // The hole stays unfilled.
+		network.connect(relay, source)
+		network.maintainFor(10 * time.Second)
+	}
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has the last write", func() bool { return tablet.hasKey("last/0") })
 	return len(tablet.listVersions("key"))
@@ -412,27 +417,41 @@ func countVersionsAfterAnOfflineUpgrade(t *testing.T, hadVersion bool) int {
 
 func TestRelayNamesTheFormat1VersionThatASnapshotHasRemoved(t *testing.T) {
 	t.Parallel()
-	if count := countVersionsAfterAnOfflineUpgrade(t, true); count != 1 {
+	if count := countVersionsAfterAnOfflineUpgrade(t, true, false); count != 1 {
 		t.Errorf("the tablet has %d versions, expected 1", count)
 	}
 }
 
-func TestKnownFaultFormat1VersionInAHoleOfTheRelayIsAConflict(t *testing.T) {
+func TestRelayAsksItsPeersForTheNameOfAFormat1VersionInItsHole(t *testing.T) {
 	t.Parallel()
-	knownfault.ExpectFailure(t, countVersionsAfterAnOfflineUpgrade(t, false) == 1, "the tablet shows a superseded version as a conflict")
+	if count := countVersionsAfterAnOfflineUpgrade(t, false, true); count != 1 {
+		t.Errorf("the tablet has %d versions, expected 1", count)
+	}
 }
 
-// Only the relay has the name of the carried version. Its writes never pause, so it announces no state digest.
-func TestRelayAsksForAVerificationAfterAnObsoleteFormat1Carrier(t *testing.T) {
+// Both nodes would have the same bytes if the overwrites were concurrent with the version, so docs/guarantees.md states this limit.
+func TestFormat1VersionThatNoNodeInReachCanDecideIsKept(t *testing.T) {
 	t.Parallel()
+	if count := countVersionsAfterAnOfflineUpgrade(t, false, false); count != 2 {
+		t.Errorf("the tablet has %d versions, expected the overwritten one as a conflict", count)
+	}
+}
+
+// carryOverwrittenVersion returns a relay that has overwritten a version of "key" 40 times, a holder that has carried that
+// version and written "marker", and a tablet with the relay's state. With isConcurrent the relay has never had the version.
+func carryOverwrittenVersion(t *testing.T, isConcurrent bool) (relay, holder, tablet *testNode) {
 	network := newTestNetwork(t)
-	relay, holder := network.addNode("relay", true), network.addNode("holder", false)
+	relay, holder = network.addNode("relay", true), network.addNode("holder", false)
 	relay.writeLegacy("shared", 10)
 	holder.copyLog(relay)
 	relay.writeLegacy("gap", 11)
-	end := relay.store.View().End
-	relay.writeLegacy("key", 12)
-	holder.copyBlocks(relay, store.Range{First: end, End: end + 1})
+	end, author := relay.store.View().End, relay
+	if isConcurrent {
+		author = network.addNode("author", false)
+		author.copyLog(relay)
+	}
+	author.writeLegacy("key", 12)
+	holder.copyBlocks(author, store.Range{First: end, End: end + 1})
 	for index := range uint64(40) {
 		relay.writeLegacy("key", 20+index)
 	}
@@ -442,16 +461,172 @@ func TestRelayAsksForAVerificationAfterAnObsoleteFormat1Carrier(t *testing.T) {
 	holder.pruneLog()
 	requireNoError(t, holder.store.MarkPruned([]block.ID{relay.readLink(end - 1).Hash.ID()}))
 	network.maintainUntil(time.Minute, "the holder has carried its staged block", func() bool { return holder.hasKey("key") })
-	tablet := network.addNodeFromState("tablet", relay)
-	network.connect(tablet, relay)
-	network.maintainFor(10 * time.Second)
+	holder.write("marker", 1)
+	relay.write("filler", frontier.PrefixHeadsInterval) // Only then does a prefix of the log have known heads.
+	return relay, holder, network.addNodeFromState("tablet", relay)
+}
 
-	relay.copyBlocks(holder, store.Range{First: holder.store.View().GetPrunedEnd(), End: holder.store.View().End})
-	hasShownConflict := false
+func (n *testNode) copyUnpruned(source *testNode) {
+	n.copyBlocks(source, store.Range{First: source.store.View().GetPrunedEnd(), End: source.store.View().End})
+}
+
+// In each route a pruned node meets the carried version and the overwrites, and only the relay has the name.
+func TestCarriedVersionIsDecidedBeforeItIsVisible(t *testing.T) {
+	t.Parallel()
+	routes := map[string]func(relay, holder, tablet *testNode) (observed *testNode){
+		"pushed block": func(relay, holder, tablet *testNode) *testNode {
+			tablet.network.connect(tablet, relay)
+			tablet.network.maintainFor(10 * time.Second)
+			relay.copyUnpruned(holder)
+			return tablet
+		},
+		"block before a restart": func(relay, holder, tablet *testNode) *testNode {
+			tablet.copyUnpruned(holder)
+			tablet.network.maintainFor(time.Minute)
+			tablet.close()
+			tablet.open()
+			tablet.network.connect(tablet, relay)
+			return tablet
+		},
+		"block above a gap": func(relay, holder, tablet *testNode) *testNode {
+			first := holder.store.View().End
+			relay.copyUnpruned(holder)
+			tablet.copyBlocks(holder, store.Range{First: first - 1, End: first})
+			tablet.network.connect(tablet, relay)
+			return tablet
+		},
+		"state with the overwrites": func(relay, holder, _ *testNode) *testNode {
+			relay.write("last", 1)
+			holder.network.connect(holder, relay)
+			return holder
+		},
+		"state with the version": func(relay, holder, tablet *testNode) *testNode {
+			holder.pruneLog()
+			tablet.network.connect(tablet, relay)
+			tablet.network.maintainFor(10 * time.Second)
+			tablet.network.connect(tablet, holder)
+			return tablet
+		},
+	}
+	for name, route := range routes {
+		for expectedCount, isConcurrent := range map[int]bool{1: false, 2: true} {
+			t.Run(fmt.Sprint(name, "/", expectedCount), func(t *testing.T) {
+				t.Parallel()
+				observed := route(carryOverwrittenVersion(t, isConcurrent))
+				observed.network.maintainUntil(time.Minute, "the node has both histories", func() bool {
+					hasBoth := observed.hasKey("marker/0") && observed.hasKey("gap")
+					if count := len(observed.listVersions("key")); hasBoth && count != expectedCount {
+						t.Fatalf("%s has %d versions, expected %d", observed.name, count, expectedCount)
+					}
+					return hasBoth
+				})
+			})
+		}
+	}
+}
+
+// The relay has the name in either case, since it has deleted the key after the carrier. The tablet lacks that delete.
+func TestNameFromAnUnmergedWriteHidesNoConflict(t *testing.T) {
+	t.Parallel()
+	for expectedCount, isConcurrent := range map[int]bool{1: false, 2: true} {
+		relay, holder, tablet := carryOverwrittenVersion(t, isConcurrent)
+		relay.copyUnpruned(holder)
+		relay.deleteKey("key")
+		tablet.copyUnpruned(holder)
+		verdicts, err := relay.store.JudgeVersions(tablet.store.ListUndecided())
+		requireNoError(t, errors.Join(err, tablet.store.Decide(verdicts)))
+		tablet.network.maintainUntil(time.Minute, "the tablet has merged the carrier", func() bool { return tablet.hasKey("marker/0") })
+		if count := len(tablet.listVersions("key")); count != expectedCount {
+			t.Errorf("with isConcurrent = %t, the tablet has %d versions, expected %d", isConcurrent, count, expectedCount)
+		}
+	}
+}
+
+// No node has the original, so no context counts its dot. The tablet has the first carrier only as state.
+func TestSecondCarrierOfALostBlockRevivesNothing(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, holder := network.addNode("relay", true), network.addNode("holder", false)
+	for _, n := range []*testNode{relay, holder} {
+		origin := &block.Origin{HashPrefix: 1, Dot: block.Dot{Writer: 2 * forkedWriter, Sequence: 1}}
+		_, err := n.store.CarryForeign([]*block.Block{{Time: 1, Origin: origin, Operations: []block.Operation{{Key: []byte("key")}}}})
+		requireNoError(t, err)
+	}
+	holder.write("marker", 1)
+	for index := range uint64(20) {
+		relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 100+index, "key")
+	}
+	tablet := network.addNodeFromState("tablet", relay)
+	tablet.copyUnpruned(holder)
+	relay.deleteKey("key")
+	verdicts, err := relay.store.JudgeVersions(tablet.store.ListUndecided())
+	requireNoError(t, errors.Join(err, tablet.store.Decide(verdicts)))
+	network.maintainUntil(time.Minute, "the tablet has merged the carrier", func() bool { return tablet.hasKey("marker/0") })
+	if count := len(tablet.listVersions("key")); count != 1 {
+		t.Errorf("the tablet has %d versions, expected 1", count)
+	}
+}
+
+// One query per carrier would take a round trip and a sweep of all staged blocks for each.
+func TestChainOfUndecidedCarriersIsDecidedAtOnce(t *testing.T) {
+	t.Parallel()
+	const carrierCount = 20
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	for index := range uint64(20) {
+		relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 100+index, "key")
+	}
+	tablet := network.addNodeFromState("tablet", relay)
+	end := relay.store.View().End
+	for index := range uint64(carrierCount) {
+		_, err := relay.store.CarryForeign([]*block.Block{{Time: 1 + index, Origin: &block.Origin{HashPrefix: index}, Operations: []block.Operation{{Key: []byte("key")}}}})
+		requireNoError(t, err)
+	}
+	tablet.copyBlocks(relay, store.Range{First: end, End: relay.store.View().End})
+	if count := len(tablet.store.ListUndecided()); count != carrierCount {
+		t.Errorf("the tablet has %d undecided versions, expected %d", count, carrierCount)
+	}
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has the conflicts", func() bool { return len(tablet.listVersions("key")) == carrierCount+1 })
+}
+
+// The tablet has taken the version for a conflict while no peer had its name. The relay's writes never pause, so it announces no state digest.
+func TestRelayAsksForAVerificationAfterAnObsoleteFormat1Carrier(t *testing.T) {
+	t.Parallel()
+	relay, holder, tablet := carryOverwrittenVersion(t, false)
+	network := relay.network
+	link := network.connect(tablet, holder)
+	network.maintainUntil(time.Minute, "the tablet has a conflict", func() bool { return len(tablet.listVersions("key")) > 1 })
+	link.close(nil)
+	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has removed the carried version", func() bool {
 		relay.write("load", 1)
-		hasConflict := len(tablet.listVersions("key")) > 1
-		hasShownConflict = hasShownConflict || hasConflict
-		return hasShownConflict && !hasConflict
+		return len(tablet.listVersions("key")) == 1
+	})
+}
+
+// The tablet's snapshot has the overwrites of its staged block, and no later staged block shows that.
+func TestStagedFormat1WriteIsDecidedBeforeItIsCarried(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeLegacy("shared", 10)
+	tablet.copyLog(relay)
+	relay.writeLegacy("gap", 11)
+	end := relay.store.View().End
+	relay.writeLegacy("key", 12)
+	tablet.copyBlocks(relay, store.Range{First: end, End: end + 1})
+	for index := range uint64(40) {
+		relay.writeLegacy("key", 20+index)
+	}
+	relay.joinLegacyHeads()
+	tablet.joinLegacyHeads()
+	tablet.pruneLog()
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "nothing is staged", func() bool {
+		if versions := tablet.listVersions("key"); len(versions) > 1 {
+			t.Fatalf("the tablet has the versions %v, of which one supersedes the other", versions)
+		}
+		return tablet.hasKey("key") && tablet.store.View().StagedCount == 0
 	})
 }

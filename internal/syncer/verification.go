@@ -200,9 +200,9 @@ func (r *Replica) updateVerification(now time.Time) {
 
 // isDownloadFree reports whether no download runs, and none for a catch-up is saved or about to start.
 func (r *Replica) isDownloadFree(now time.Time) bool {
-	client, f := r.snapshotClient, &r.snapshotFiles
+	client := r.snapshotClient
 	isRequested := client.GetSenderName() != "" && now.Sub(client.GetLastContact()) < download.SenderReturnTimeout
-	return !r.isDownloading() && !isRequested && (f.resume.Digest == block.ID{} || f.verifiedName != "")
+	return !r.isDownloading() && !isRequested && !r.hasSavedSnapshot()
 }
 
 func (r *Replica) recordVerification(now time.Time, name string, end uint64, attempt verificationAttempt) {
@@ -234,6 +234,12 @@ func (r *Replica) finishVerification(now time.Time, senderName string, baseEnd u
 		}
 		v.restsUntil = now.Add(min(verificationRestFactor*now.Sub(startedAt), backoff.MaxConvergenceDelay))
 	}
+	r.reportDifferences(now, senderName, result, isRequestAnswered)
+}
+
+// reportDifferences asks the peers to verify, if the merge of the state of senderName has found that they may lack versions.
+func (r *Replica) reportDifferences(now time.Time, senderName string, result store.InstallResult, isRequestAnswered bool) {
+	v := &r.verifier
 	if result.PeerDiffers && !isRequestAnswered {
 		v.getPeer(senderName).isRequestDue = true
 	}

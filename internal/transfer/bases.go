@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxBaseBytes limits the values that a receiver holds for the packs in its queue.
-	maxBaseBytes = 4 << 20
+	// A batch ends with the pack that reaches batchBytes, uncompressed. It holds those of its own values that are bases, and maxReadBytes from the store.
+	batchBytes, maxReadBytes = 3 * pack.TargetBytes, 2 << 20
 	// maxSearchedVersions limits the search for a base that is no longer live.
 	maxSearchedVersions = 32
 	// A search decodes whole packs, which a large batch makes far more costly than a request for the value.
@@ -22,28 +22,39 @@ const (
 	maxSearchDebtBytes   = 32 << 20
 )
 
-// baseReader is the pack.BaseSource of a Receiver. It reads the bases of all queued packs together, which costs a
-// fraction of single reads. So the further a receiver falls behind its link, the larger and cheaper its batches get.
+// baseReader is the pack.BaseSource of a Receiver. It reads the bases of several queued packs together, which lets the disk
+// serve them at once. In a catch-up another goroutine reads those of the next batch while this one is resolved and stored.
 type baseReader struct {
 	store *store.Store
+	// isSynchronous reads the next batch on the calling goroutine.
+	isSynchronous bool
 
 	// mutex guards queued, which has the compact packs that are in no batch yet.
 	mutex  sync.Mutex
 	queued []*pack.Incoming
 
-	// batch has the bases of batchPacks. heldBytes is the size of their values.
-	batch      map[pack.BaseRef]*heldBase
-	batchPacks []*pack.Incoming
-	heldBytes  int
+	// current and next may be nil. next belongs to readAhead until that has ended.
+	current, next *baseBatch
+	readAhead     sync.WaitGroup
 	// searchDebtBytes is what the searches have read beyond their allowance.
 	searchDebtBytes int
 }
 
-// heldBase has a nil Value until it is known.
-type heldBase struct {
-	pack.Base
-	useCount int
+// baseBatch has the bases of packCount packs that are not yet resolved.
+type baseBatch struct {
+	packCount int
+	// bases has a nil Value for each one that is not known yet. unread are those that the store may have.
+	bases  map[pack.BaseRef]pack.Base
+	unread []pack.BaseRef
+	// firstSelectors has the base of the first edit of each key. That of a later edit is mostly a value of the batch itself.
+	firstSelectors map[string]pack.Selector
+	// values has the content of bases.
+	values []byte
 }
+
+var baseBatchPool = sync.Pool{New: func() any {
+	return &baseBatch{bases: make(map[pack.BaseRef]pack.Base), firstSelectors: make(map[string]pack.Selector)}
+}}
 
 func (r *baseReader) enqueue(incoming *pack.Incoming) {
 	r.mutex.Lock()
@@ -51,88 +62,126 @@ func (r *baseReader) enqueue(incoming *pack.Incoming) {
 	r.queued = append(r.queued, incoming)
 }
 
+// takeBatch returns nil if no pack is queued.
+func (r *baseReader) takeBatch() *baseBatch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.queued) == 0 {
+		return nil
+	}
+	b, _ := baseBatchPool.Get().(*baseBatch)
+	for size := 0; b.packCount < len(r.queued) && size < batchBytes; b.packCount++ {
+		size += r.queued[b.packCount].RawSize
+		for _, ref := range r.queued[b.packCount].Bases {
+			if _, isListed := b.bases[ref]; !isListed {
+				b.bases[ref], b.unread = pack.Base{}, append(b.unread, ref)
+			}
+			if _, isEdited := b.firstSelectors[ref.Key]; !isEdited {
+				b.firstSelectors[ref.Key] = ref.Selector
+			}
+		}
+	}
+	r.queued = slices.Delete(r.queued, 0, b.packCount)
+	return b
+}
+
 // startPack precedes the resolution of the next compact pack, and finishPack follows it.
 func (r *baseReader) startPack() {
-	if len(r.batchPacks) > 0 {
+	isNewBatch := r.current == nil
+	if isNewBatch {
+		r.readAhead.Wait()
+		if r.current, r.next = r.next, nil; r.current == nil {
+			r.current = r.takeBatch()
+		}
+	}
+	if r.next == nil {
+		r.startReadAhead()
+	}
+	// The previous batch is stored now, and has written some of the bases.
+	if isNewBatch {
+		r.current.readBases(r.store, nil)
+	}
+}
+
+func (r *baseReader) startReadAhead() {
+	next := r.takeBatch()
+	if r.next = next; next == nil {
 		return
 	}
-	r.mutex.Lock()
-	count, size := 1, r.queued[0].RawSize
-	for ; count < len(r.queued) && size+r.queued[count].RawSize <= maxBaseBytes; count++ {
-		size += r.queued[count].RawSize
+	pendingKeys := make(map[string]bool)
+	for key := range next.firstSelectors {
+		if _, isPending := r.current.firstSelectors[key]; isPending {
+			pendingKeys[key] = true
+		}
 	}
-	r.batchPacks = slices.Clone(r.queued[:count])
-	r.queued = slices.Delete(r.queued, 0, count)
-	r.mutex.Unlock()
-	r.readBatch()
+	if r.isSynchronous {
+		next.readBases(r.store, pendingKeys)
+	} else {
+		r.readAhead.Go(func() { next.readBases(r.store, pendingKeys) })
+	}
 }
 
 func (r *baseReader) finishPack() {
-	if r.batchPacks = slices.Delete(r.batchPacks, 0, 1); len(r.batchPacks) == 0 {
-		r.batch, r.heldBytes = nil, 0
+	b := r.current
+	if b.packCount--; b.packCount == 0 {
+		clear(b.bases)
+		clear(b.firstSelectors)
+		b.unread, b.values, r.current = b.unread[:0], b.values[:0], nil
+		baseBatchPool.Put(b)
 	}
 }
 
-// readBatch reads the bases that are recent or live. Most others are values of the batch itself.
-func (r *baseReader) readBatch() {
-	r.batch = make(map[pack.BaseRef]*heldBase)
-	var refs []pack.BaseRef
-	for _, incoming := range r.batchPacks {
-		for _, ref := range incoming.Bases {
-			if r.batch[ref] == nil {
-				r.batch[ref], refs = new(heldBase), append(refs, ref)
-			}
-			r.batch[ref].useCount++
-		}
+// readBases reads the unread bases that are recent or live. It does not search the index for pendingKeys, which earlier packs are about to write.
+func (b *baseBatch) readBases(source *store.Store, pendingKeys map[string]bool) {
+	names := make([]store.ValueName, len(b.unread))
+	for index, ref := range b.unread {
+		names[index] = store.ValueName{Key: []byte(ref.Key), Selector: uint16(ref.Selector)}
 	}
-	r.readRecentBases(refs)
-	refs = slices.DeleteFunc(refs, func(ref pack.BaseRef) bool { return r.batch[ref].Value != nil })
-	slices.SortFunc(refs, func(a, b pack.BaseRef) int { return strings.Compare(a.Key, b.Key) })
+	// The value cache needs no lookup of the version.
+	source.VisitRecentValues(names, func(index int, record store.RecentValue) bool {
+		return b.addBase(b.unread[index], pack.Base{Version: record.Version, Value: record.Value})
+	})
+	b.dropKnownBases()
+	slices.SortFunc(b.unread, func(x, y pack.BaseRef) int { return strings.Compare(x.Key, y.Key) })
 	var versions []store.KeyVersion
-	for _, ref := range refs {
+	for _, ref := range b.unread {
+		if len(b.values) >= maxReadBytes || pendingKeys[ref.Key] || b.firstSelectors[ref.Key] != ref.Selector {
+			continue
+		}
 		key := []byte(ref.Key)
-		entries, _ := r.store.FindCommittedVersions(key) // The base is then missing.
+		entries, _ := source.FindCommittedVersions(key) // The base is then missing.
 		if index := slices.IndexFunc(entries, func(entry store.Entry) bool { return pack.GetSelector(entry.Version) == ref.Selector }); index >= 0 {
 			versions = append(versions, store.KeyVersion{Key: key, Version: entries[index].Version})
 		}
 	}
-	r.store.VisitValues(versions, func(index int, value []byte) bool {
-		if r.heldBytes < maxBaseBytes {
-			r.OfferBase(versions[index].Key, pack.Base{Version: versions[index].Version, Value: value})
-		}
-		return r.heldBytes < maxBaseBytes
+	source.VisitValues(versions, func(index int, value []byte) bool {
+		read := versions[index]
+		return b.addBase(pack.BaseRef{Key: string(read.Key), Selector: pack.GetSelector(read.Version)}, pack.Base{Version: read.Version, Value: value})
 	})
+	b.dropKnownBases()
 }
 
-// readRecentBases reads the bases that the store's value cache has, which needs no lookup of their versions.
-func (r *baseReader) readRecentBases(refs []pack.BaseRef) {
-	names := make([]store.ValueName, len(refs))
-	for index, ref := range refs {
-		names[index] = store.ValueName{Key: []byte(ref.Key), Selector: uint16(ref.Selector)}
+func (b *baseBatch) dropKnownBases() {
+	b.unread = slices.DeleteFunc(b.unread, func(ref pack.BaseRef) bool { return b.bases[ref].Value != nil })
+}
+
+// addBase copies base, and reports whether the batch has room for another one from the store.
+func (b *baseBatch) addBase(ref pack.BaseRef, base pack.Base) bool {
+	if start := len(b.values); len(base.Value) > 0 {
+		b.values = append(b.values, base.Value...)
+		b.bases[ref] = pack.Base{Version: base.Version, Value: b.values[start:]}
 	}
-	r.store.VisitRecentValues(names, func(index int, record store.RecentValue) bool {
-		r.OfferBase(names[index].Key, pack.Base{Version: record.Version, Value: record.Value})
-		return r.heldBytes < maxBaseBytes
-	})
+	return len(b.values) < maxReadBytes
 }
 
 func (r *baseReader) OfferBase(key []byte, base pack.Base) {
-	if held := r.batch[pack.BaseRef{Key: string(key), Selector: pack.GetSelector(base.Version)}]; held != nil && held.useCount > 0 {
-		r.heldBytes += len(base.Value) - len(held.Value)
-		held.Base = pack.Base{Version: base.Version, Value: bytes.Clone(base.Value)}
+	if _, isListed := r.current.bases[pack.BaseRef{Key: string(key), Selector: pack.GetSelector(base.Version)}]; isListed {
+		r.current.addBase(pack.BaseRef{Key: string(key), Selector: pack.GetSelector(base.Version)}, base)
 	}
 }
 
 func (r *baseReader) TakeBase(ref pack.BaseRef) (base pack.Base, found bool) {
-	held := r.batch[ref]
-	if held == nil {
-		return base, false
-	}
-	base = held.Base
-	if held.useCount--; held.useCount == 0 {
-		held.Base, r.heldBytes = pack.Base{}, r.heldBytes-len(base.Value)
-	}
-	if base.Value != nil {
+	if base = r.current.bases[ref]; base.Value != nil {
 		return base, true
 	}
 	return r.searchBase(ref)

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -41,6 +43,44 @@ func TestSearchesForSupersededBasesReadLimitedBytes(t *testing.T) {
 		}
 		if foundCount < test.minFoundCount || foundCount > test.maxFoundCount {
 			t.Errorf("%d bases were found, expected %+v", foundCount, test)
+		}
+	}
+}
+
+// Each pack is a batch with an old base, and with one that is stored only after the read-ahead for that pack has started.
+func TestReadAheadFindsTheBasesThatEarlierBatchesWrite(t *testing.T) {
+	t.Parallel()
+	const packCount = 20
+	// The value cache leaves out the values with padding.
+	for _, paddingBytes := range []int{0, 60_000} {
+		s := newTestServer(t)
+		reader, parent := baseReader{store: s.store}, []block.Link{s.store.View().Heads[0].Link}
+		blocks := make(map[pack.BaseRef]*block.Block)
+		makeBase := func(key string) pack.BaseRef {
+			operation := block.Operation{Key: []byte(key), Value: fmt.Appendf(nil, `{"number":%d%*s}`, len(blocks), paddingBytes, "")}
+			content := &block.Block{Time: 5, Dot: block.Dot{Writer: block.Writer(1 + len(blocks)), Sequence: 1}, Operations: []block.Operation{operation}}
+			hash, err := new(block.Encoder).HashWithParents(content, parent)
+			requireNoError(t, err)
+			ref := pack.BaseRef{Key: key, Selector: pack.GetSelector(content.GetVersion(0, &hash))}
+			blocks[ref] = content
+			return ref
+		}
+		var packs []*pack.Incoming
+		for index := range packCount {
+			incoming := &pack.Incoming{RawSize: batchBytes, Bases: []pack.BaseRef{makeBase(fmt.Sprint(index)), makeBase("frequent")}}
+			s.ingestContent(parent, blocks[incoming.Bases[0]])
+			reader.enqueue(incoming)
+			packs = append(packs, incoming)
+		}
+		for index, incoming := range packs {
+			s.ingestContent(parent, blocks[incoming.Bases[1]])
+			reader.startPack()
+			for _, ref := range incoming.Bases {
+				if base := reader.current.bases[ref]; !bytes.Equal(base.Value, blocks[ref].Operations[0].Value) {
+					t.Errorf("padding %d, pack %d: the batch has %.20q for %v", paddingBytes, index, base.Value, ref)
+				}
+			}
+			reader.finishPack()
 		}
 	}
 }

@@ -203,7 +203,7 @@ func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []bl
 			p = s.getCompactPack(g, takePositions(positions, uint64(p.table.Len()/2)), dictionary)
 		}
 	})
-	if !p.isSendable(d.Size.getFragmentBytes()) || isDominatedByLinks(p.rawSize, d.countForgottenParents(p.table)*parentBytes) {
+	if !p.isSendable(d.Size.getFragmentBytes()) || d.isDominatedByForgottenParents(p) {
 		return isThrottled
 	}
 	if stream.untrainedBytes += len(p.Payload); dictionary != nil {
@@ -216,17 +216,19 @@ func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []bl
 	return true
 }
 
-// countForgottenParents counts the parents that the stream must introduce although its window is full, as when writers lag.
-func (d *Sender) countForgottenParents(p *pack.Pack) (count int) {
-	if !d.encoder.IsWindowFull() || p.Len() < minLaggingPackBlocks {
-		return 0
+// isDominatedByForgottenParents considers the parents that the stream must introduce although its window is full, as when writers lag.
+func (d *Sender) isDominatedByForgottenParents(p compactPack) bool {
+	if !d.encoder.IsWindowFull() || p.table.Len() < minLaggingPackBlocks {
+		return false
 	}
-	for index := range p.ExternalCount {
-		if !d.encoder.Knows(p.GetLink(index)) {
-			count++
+	// A lookup costs several cache misses, so they end once the remaining parents cannot change the result.
+	maxCount := p.table.ExternalCount
+	for index := 0; index < p.table.ExternalCount && isDominatedByLinks(p.rawSize, maxCount*parentBytes); index++ {
+		if d.encoder.Knows(p.table.GetLink(index)) {
+			maxCount--
 		}
 	}
-	return count
+	return isDominatedByLinks(p.rawSize, maxCount*parentBytes)
 }
 
 // sendCompactPack makes p the current pack, and consumes its positions.
@@ -234,7 +236,8 @@ func (d *Sender) sendCompactPack(p compactPack, positions []store.Range, peerHas
 	d.fetch.packer.skipTo(positions[len(positions)-1].End)
 	d.fetch.partialPush = store.Range{}
 	d.recordCompactPack(positions)
-	d.current = d.newOutgoing(d.encoder.AppendCompactHeader(nil, p.table, p.Compact, p.groupIndex, peerHasDictionary), p.Payload, false, nil)
+	header := d.encoder.AppendCompactHeader(nil, p.table, p.Compact, p.groupIndex, peerHasDictionary)
+	d.current = d.newOutgoing(header, p.Payload, p.table.Len() == 1, d.fetch.request.Partials)
 }
 
 // getCompactPack encodes a range of the log once for all peers. The result is zero if positions have no compact form.

@@ -61,5 +61,8 @@ func (c *ConnectionSize) GetMessageLimit() int {
 // GetRefLimit returns how many blocks one message should name at most.
 func (c *ConnectionSize) GetRefLimit() int { return c.GetMessageLimit() / refBytes }
 
+// isLargeHeader reports whether a pack's header of byteCount bytes takes over a quarter of the connection.
+func (c *ConnectionSize) isLargeHeader(byteCount int) bool { return byteCount/2 > c.GetMessageLimit() }
+
 // getFragmentBytes returns the size of a fragment, which is also the payload size above which a single block is resumable.
 func (c *ConnectionSize) getFragmentBytes() int { return min(FragmentBytes, c.GetMessageLimit()) }

@@ -41,7 +41,7 @@ func (e *blockEdits) countBytes() int {
 // editor computes the edits of a range of the log.
 //
 // A base must have been live just before the block, or else a receiver may have dropped its value.
-// So the second of two concurrent edits has no base, as far as the live versions and the preceding blocks show it.
+// So the second of two concurrent edits has no base, as far as the value cache, the live versions and the preceding blocks show it.
 // Behind the end of the log a conflict may have been resolved since, so a block that arrived late has none either.
 type editor struct {
 	server    *Server
@@ -57,6 +57,8 @@ type editor struct {
 	lateBlocks map[uint64]uint64
 	// unedited are the values that have no edit before the bases are read.
 	unedited []editTarget
+	differ   delta.Differ
+	buffer   delta.Edit
 }
 
 type editTarget struct {
@@ -86,26 +88,51 @@ func (s *Server) computeEdits(positions store.Range, scanCount uint64) []blockEd
 		}
 		return size < maxEditorBytes
 	})
+	e.tryRecentBases()
 	if len(e.bases) > 0 {
 		s.visitBlocks(store.Range{First: positions.First - min(positions.First, scanCount), End: positions.First + uint64(len(e.results))}, (*pack.Pack).DecodeKeys, e.findSuperseders)
 		e.dropUnsafeBases()
+		s.config.Store.VisitValues(e.bases, func(index int, base []byte) bool {
+			e.tryBase(e.candidates[index], base)
+			return true
+		})
 	}
-	var differ delta.Differ
-	var buffer delta.Edit
-	s.config.Store.VisitValues(e.bases, func(index int, base []byte) bool {
-		candidate := e.candidates[index]
-		if buffer = differ.AppendEdit(buffer[:0], base, candidate.value); len(base) > 0 && (candidate.edit.BaseNumber == 0 || len(buffer) < len(candidate.edit.Instructions)) {
-			*candidate.edit = pack.Edit{Instructions: bytes.Clone(buffer), BaseNumber: candidate.baseNumber}
-		}
-		return true
-	})
 	for _, target := range e.unedited {
 		if target.edit.BaseNumber == 0 {
-			buffer = differ.AppendEdit(buffer[:0], nil, target.value)
-			target.edit.Instructions = bytes.Clone(buffer)
+			e.buffer = e.differ.AppendEdit(e.buffer[:0], nil, target.value)
+			target.edit.Instructions = bytes.Clone(e.buffer)
 		}
 	}
 	return e.results
+}
+
+// tryBase gives a value its edit of base, unless it has a smaller one.
+func (e *editor) tryBase(candidate baseCandidate, base []byte) {
+	e.buffer = e.differ.AppendEdit(e.buffer[:0], base, candidate.value)
+	if len(base) > 0 && (candidate.edit.BaseNumber == 0 || len(e.buffer) < len(candidate.edit.Instructions)) {
+		*candidate.edit = pack.Edit{Instructions: bytes.Clone(e.buffer), BaseNumber: candidate.baseNumber}
+	}
+}
+
+// tryRecentBases tries and removes the bases that, by the value cache, only one operation has superseded. Those need no read of the index.
+func (e *editor) tryRecentBases() {
+	names, isTried := make([]store.ValueName, len(e.bases)), make([]bool, len(e.bases))
+	for index, base := range e.bases {
+		names[index] = store.ValueName{Key: base.Key, Selector: uint16(pack.GetSelector(base.Version))}
+	}
+	e.server.config.Store.VisitRecentValues(names, func(index int, record store.RecentValue) bool {
+		if isTried[index] = record.Version == e.bases[index].Version && record.SuccessorCount == 1; isTried[index] {
+			e.tryBase(e.candidates[index], record.Value)
+		}
+		return true
+	})
+	bases, candidates := e.bases[:0], e.candidates[:0]
+	for index := range isTried {
+		if !isTried[index] {
+			bases, candidates = append(bases, e.bases[index]), append(candidates, e.candidates[index])
+		}
+	}
+	e.bases, e.candidates = bases, candidates
 }
 
 // visitBlocks skips what cannot be read.

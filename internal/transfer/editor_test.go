@@ -59,3 +59,19 @@ func TestLateEditOfAResolvedConflictHasNoBase(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstOfTwoConcurrentEditsHasABase(t *testing.T) {
+	relay := newTestServer(t)
+	operation := store.Operation{Key: []byte("key"), Value: []byte(`{"revision":0}`)}
+	requireNoError(t, errors.Join(relay.store.Write(&store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{operation}}), relay.store.Sync()))
+	base := relay.store.View().Heads[0].Link
+	for writer, expectedBaseNumber := range []int{1, 0, 0} {
+		edit := &block.Block{Time: 5, Dot: block.Dot{Writer: block.Writer(1 + writer), Sequence: 1}}
+		edit.Operations = []block.Operation{{Key: []byte("key"), Value: []byte(`{"revision":1}`), Supersedes: []block.Version{block.NewVersion(2, &base.Hash)}}}
+		relay.ingestContent([]block.Link{base}, edit)
+		end := relay.store.View().End
+		if edits := relay.computeEdits(store.Range{First: end - 1, End: end}, 0)[0].edits; edits[0].BaseNumber != expectedBaseNumber {
+			t.Errorf("writer %d has the edits %+v, expected the base number %d", writer, edits, expectedBaseNumber)
+		}
+	}
+}

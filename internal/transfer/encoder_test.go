@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
@@ -41,7 +42,7 @@ func TestLocalPeerGetsOnlyEditsWithALargeGain(t *testing.T) {
 			if roundTrip > 0 {
 				sender.RecordRoundTrip(roundTrip)
 			}
-			sender.fetch.packer.pending = []store.Range{{First: 300, End: 310}}
+			sender.fetch.request, sender.fetch.packer.pending = new(wire.Fetch), []store.Range{{First: 300, End: 310}}
 			expected := test.isUsedLocally || roundTrip != time.Millisecond
 			if isUsed := sender.startCompactPack(sender.fetch.packer.pending, nil); isUsed != expected {
 				t.Errorf("%s with a round trip of %v: the use of edits is %t, expected %t", name, roundTrip, isUsed, expected)

@@ -24,7 +24,14 @@ const (
 	maxSharedLiveBlocks = 1024
 )
 
-func digestPayload(payload []byte) block.ID { return block.Hash(sha256.Sum256(payload)).ID() }
+// digestPayload returns the digest of the concatenation of parts.
+func digestPayload(parts ...[]byte) block.ID {
+	hash := sha256.New()
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	return block.Hash(hash.Sum(nil)).ID()
+}
 
 // outgoingPack is the unsent remainder of a pack.
 type outgoingPack struct {
@@ -41,14 +48,21 @@ type outgoingPack struct {
 // says that the next connection would produce the same payload.
 func (d *Sender) newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Partial) *outgoingPack {
 	start := &wire.PackStart{HeaderSize: len(header), PayloadSize: len(payload)}
-	if isRepeatable && len(payload) > d.Size.getFragmentBytes() {
-		start.Digest = digestPayload(payload)
+	// A header depends on the earlier packs of the stream. But a block that no connection completes becomes the first pack of each.
+	start.ResumesHeader = isRepeatable && d.Size.isLargeHeader(len(header)) && len(header)+len(payload) <= wire.MaxPayloadBytes
+	var resumedHeader []byte
+	if start.ResumesHeader {
+		resumedHeader = header
+	}
+	if isRepeatable && start.CountResumableBytes() > d.Size.getFragmentBytes() {
+		start.Digest = digestPayload(resumedHeader, payload)
 		index := slices.IndexFunc(partials, func(partial wire.Partial) bool { return partial.Digest == start.Digest })
 		if index >= 0 && !defect.IsEnabled(defect.RestartLargeBlock) {
-			start.Offset = min(partials[index].Size, len(payload)-1)
+			start.Offset = min(partials[index].Size, start.CountResumableBytes()-1)
 		}
 	}
-	return &outgoingPack{start: start, header: header, payload: payload[start.Offset:]}
+	headerOffset := min(start.Offset, len(resumedHeader))
+	return &outgoingPack{start: start, header: header[headerOffset:], payload: payload[start.Offset-headerOffset:]}
 }
 
 func (o *outgoingPack) hasFrame() bool { return len(o.header)+len(o.payload) > 0 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,7 +83,8 @@ type Receiver struct {
 // assembly is a pack that has partly arrived.
 type assembly struct {
 	// start has no Data.
-	start           wire.PackStart
+	start wire.PackStart
+	// payload starts with the header if start.ResumesHeader is set, and header is then empty.
 	header, payload []byte
 	receivedAt      time.Time
 	// savedSize is how much of the payload was in the PartialSet at savedAt.
@@ -101,7 +103,7 @@ func (d *Sender) NewReceiver(partials *PartialSet, dictionaries *pack.Dictionary
 	s := d.server
 	r := &Receiver{
 		WaitCount: new(atomic.Int32), budgets: &s.budgets, partials: partials, peerName: peerName, logger: s.config.Logger,
-		decoder: d.decoder, bases: baseReader{store: s.config.Store},
+		decoder: d.decoder, bases: baseReader{store: s.config.Store, isSynchronous: s.config.Synchronous},
 	}
 	if r.decoder.Bases, r.decoder.IsUpload = &r.bases, s.config.IsRelay; !s.config.IsRelay {
 		if r.decoder.Dictionaries = dictionaries; d.isPeerRelay {
@@ -163,7 +165,7 @@ func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment,
 	fragment := &Fragment{FrameSize: uint64(len(frame)), Purpose: getPurpose(&a.start)}
 	isComplete, err := r.addData(now, data)
 	if a.start.IsResumable() {
-		fragment.ResumableBytes, fragment.Digest = a.start.PayloadSize-a.countPayloadBytes(), a.start.Digest
+		fragment.ResumableBytes, fragment.Digest = a.start.CountResumableBytes()-a.countPayloadBytes(), a.start.Digest
 	}
 	if isComplete {
 		if err = r.finishAssembly(fragment); err != nil {
@@ -182,7 +184,7 @@ func (r *Receiver) finishAssembly(fragment *Fragment) (err error) {
 		fragment.reservation = r.reserveDecoding(a)
 	}
 	if a.spooledSize > 0 {
-		prefix, err := r.partials.load(a.start.Digest, a.spooledSize, a.start.PayloadSize)
+		prefix, err := r.partials.load(a.start.Digest, a.spooledSize, a.start.CountResumableBytes())
 		if err != nil {
 			return err
 		}
@@ -193,6 +195,10 @@ func (r *Receiver) finishAssembly(fragment *Fragment) (err error) {
 	}
 	if a.savedSize > 0 && digestPayload(a.payload) != a.start.Digest {
 		return fmt.Errorf("%w: the resumed payload does not match its digest", ErrPartialLost)
+	}
+	if a.start.ResumesHeader {
+		// The pack keeps slices of its header, which must not retain a large payload.
+		a.header, a.payload = slices.Clone(a.payload[:a.start.HeaderSize]), a.payload[a.start.HeaderSize:]
 	}
 	if fragment.Purpose == PurposeSnapshot {
 		fragment.Chunk = a.payload
@@ -206,14 +212,14 @@ func (r *Receiver) finishAssembly(fragment *Fragment) (err error) {
 func (r *Receiver) reserveDecoding(a *assembly) reservation {
 	rawSize := block.MaxBytes
 	if a.spooledSize == 0 {
-		rawSize = (&pack.Pack{Payload: a.payload}).RawSize()
+		rawSize = (&pack.Pack{Payload: a.payload[len(a.payload)-a.start.PayloadSize:]}).RawSize()
 	}
-	if max(rawSize, a.start.PayloadSize) <= maxUnreservedBytes {
+	if max(rawSize, a.start.CountResumableBytes()) <= maxUnreservedBytes {
 		return nil
 	}
 	r.WaitCount.Add(1)
 	defer r.WaitCount.Add(-1)
-	return r.budgets.decoding.reserve(a.start.PayloadSize + rawSize)
+	return r.budgets.decoding.reserve(a.start.CountResumableBytes() + rawSize)
 }
 
 func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error) {
@@ -223,9 +229,10 @@ func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error
 	start.Data = nil
 	a := &assembly{start: start, savedSize: start.Offset, savedAt: now}
 	// Past one ordinary pack, memory without a reservation grows only with the bytes that really arrive.
-	capacity := min(start.PayloadSize, start.Offset+pack.TargetBytes)
-	if start.IsResumable() && start.PayloadSize > maxUnreservedBytes && getPurpose(&start) != PurposeSnapshot {
-		a.reservation, capacity = r.budgets.assembling.tryReserve(start.PayloadSize), start.PayloadSize
+	size := start.CountResumableBytes()
+	capacity := min(size, start.Offset+pack.TargetBytes)
+	if start.IsResumable() && size > maxUnreservedBytes && getPurpose(&start) != PurposeSnapshot {
+		a.reservation, capacity = r.budgets.assembling.tryReserve(size), size
 		a.isSpooled = a.reservation == nil
 	}
 	switch {
@@ -246,8 +253,10 @@ func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error
 func (r *Receiver) addData(now time.Time, data []byte) (isComplete bool, err error) {
 	a, start := r.assembly, &r.assembly.start
 	a.receivedAt = now
-	headerPart := min(len(data), start.HeaderSize-len(a.header))
-	if len(data) == 0 || len(data)-headerPart > start.PayloadSize-a.countPayloadBytes() {
+	payloadSize := start.CountResumableBytes()
+	headerSize := start.HeaderSize + start.PayloadSize - payloadSize
+	headerPart := min(len(data), headerSize-len(a.header))
+	if len(data) == 0 || len(data)-headerPart > payloadSize-a.countPayloadBytes() {
 		return false, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
 	}
 	if a.isSpooled && len(a.payload)+len(data) > maxUnreservedBytes {
@@ -256,7 +265,7 @@ func (r *Receiver) addData(now time.Time, data []byte) (isComplete bool, err err
 		}
 	}
 	a.header, a.payload = append(a.header, data[:headerPart]...), append(a.payload, data[headerPart:]...)
-	if len(a.header) == start.HeaderSize && a.countPayloadBytes() == start.PayloadSize {
+	if len(a.header) == headerSize && a.countPayloadBytes() == payloadSize {
 		return true, nil
 	}
 	if now.Sub(a.savedAt) >= partialSaveInterval {
@@ -268,6 +277,7 @@ func (r *Receiver) addData(now time.Time, data []byte) (isComplete bool, err err
 
 // Close saves the received part of a large block, and releases its memory. Decode must not be running.
 func (r *Receiver) Close() {
+	r.bases.readAhead.Wait()
 	if r.assembly != nil {
 		_ = r.savePartial() // The next connection receives the bytes again.
 		r.assembly.reservation.release()

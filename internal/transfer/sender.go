@@ -28,6 +28,8 @@ type Host interface {
 	ResumePlan(plan *dag.Plan)
 	// PrefersSnapshot reports whether a snapshot should replace the blocks of backlog. isFinal is false if it may be asked again.
 	PrefersSnapshot(backlog store.Range) (prefers, isFinal bool)
+	// OfferLayers may queue a wire.LayerOffer for a peer that lacks the blocks of backlog. The fetch then sends only those below end.
+	OfferLayers(request *wire.Fetch, backlog store.Range) (end uint64, isOffered bool)
 }
 
 // Conditions are the Host's inputs to one step.
@@ -97,6 +99,9 @@ type servedFetch struct {
 	plan *dag.Plan
 	// hasCaughtUp says that CaughtUp has been sent. A later PhasePlanning needs no claims.
 	hasCaughtUp bool
+	// hasOfferedLayers ends the fetch at layerStart.
+	hasOfferedLayers bool
+	layerStart       uint64
 	// hasClaimedPush says that the last push was claimed. Another CaughtUp follows it, and releases the claim.
 	hasClaimedPush bool
 	// cursor follows the last position that was given to packer or skipped.
@@ -126,6 +131,9 @@ func (s *Server) NewSender(host Host, peerName string, isPeerRelay bool) *Sender
 
 // Phase returns the state after the last Step.
 func (d *Sender) Phase() Phase { return d.phase }
+
+// HasOfferedLayers reports whether the current fetch only brings the blocks up to the first layer.
+func (d *Sender) HasOfferedLayers() bool { return d.fetch.hasOfferedLayers }
 
 // Step does a bounded amount of work, while IsSending is false. It reports false if the sender must wait.
 func (d *Sender) Step(now time.Time) (more bool, err error) {
@@ -251,7 +259,17 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 	f.plan.MaxAskCount = d.Size.GetRefLimit()
 	d.runThrottled(f.plan.End()-f.plan.Cursor(), func() { step, err = f.plan.Next() })
 	d.lastDiscovery, d.isPlanDone = f.plan.SaveProgress(), step.Done
+	if len(step.Send) > 0 {
+		d.offerLayers(step.Send[0].First)
+	} else if errors.Is(err, dag.ErrNeedsState) && len(f.request.Have) == 0 {
+		d.offerLayers(0)
+	}
+	if f.hasOfferedLayers && len(step.Send) > 0 && !store.IsFilledPosition(step.Send[0].First) {
+		step.Send = clipRanges(step.Send, f.layerStart)
+	}
 	switch {
+	case f.hasOfferedLayers && len(step.Send) == 0 && (step.Done || f.plan.Cursor() >= f.layerStart):
+		d.endFetch(wire.EndLayers)
 	case err != nil:
 		return err
 	case len(step.Ask) > 0:
@@ -260,7 +278,9 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
 		d.endFetch(wire.EndSnapshot)
 	case len(step.Send) > 0:
-		f.cursor = f.plan.Cursor()
+		if f.cursor = f.plan.Cursor(); f.hasOfferedLayers {
+			f.cursor = min(f.cursor, f.layerStart)
+		}
 		// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
 		all := store.Range{First: step.Send[0].First, End: step.Send[len(step.Send)-1].End}
 		foreign := d.subtractEcho(d.subtractDropped(all), f.cursor)
@@ -292,15 +312,36 @@ func (d *Sender) finishPlan() {
 		f.plan = nil
 	}
 	if !f.hasCaughtUp {
-		f.hasCaughtUp, f.request.AcceptsSnapshot = true, false
+		f.hasCaughtUp, f.request.AcceptsSnapshot, f.request.MaxLayerBytes = true, false, 0
 		d.host.Queue(&wire.CaughtUp{})
 	}
 }
 
-// prefersSnapshot asks the host if the peer lacks nearly all blocks from first on.
+// getBacklog returns the positions from first on, and whether the peer lacks nearly all of them.
+func (f *servedFetch) getBacklog(first uint64) (backlog store.Range, isLacking bool) {
+	backlog = store.Range{First: first, End: f.plan.End()}
+	return backlog, f.plan.CountStoredFrom(first) <= backlog.Len()/10
+}
+
+// offerLayers asks the host once per fetch.
+func (d *Sender) offerLayers(first uint64) {
+	f := &d.fetch
+	if f.request.MaxLayerBytes == 0 {
+		return
+	}
+	if backlog, isLacking := f.getBacklog(first); isLacking {
+		f.layerStart, f.hasOfferedLayers = d.host.OfferLayers(f.request, backlog)
+		f.request.MaxLayerBytes, f.request.AcceptsSnapshot = 0, f.request.AcceptsSnapshot && !f.hasOfferedLayers
+	}
+}
+
 func (d *Sender) prefersSnapshot(first uint64) bool {
-	f, backlog := &d.fetch, store.Range{First: first, End: d.fetch.plan.End()}
-	if !f.request.AcceptsSnapshot || f.plan.CountStoredFrom(first) > backlog.Len()/10 {
+	f := &d.fetch
+	if !f.request.AcceptsSnapshot {
+		return false
+	}
+	backlog, isLacking := f.getBacklog(first)
+	if !isLacking {
 		return false
 	}
 	prefers, isFinal := d.host.PrefersSnapshot(backlog)

@@ -106,6 +106,10 @@ func (t *Tree) checkLag(now time.Time) {
 		isLinkUp = isLinkUp || e.LastReceived.After(d.since.Add(lagTolerance/4))
 		if t.confirmsLag(e) {
 			lag, isLinkUp = max(lag, e.OfferAge, lagTolerance), true
+			// The relays have applied their own doubled tolerances. The tablet's only keeps it from alternating between two slow relays.
+			if !e.avoids(e) && !e.IsLagging() {
+				lag = max(lag, lagTolerance<<d.doublings)
+			}
 		}
 	}
 	if age := t.getConfirmedOfferAge(now, ahead); age >= lagTolerance {
@@ -143,13 +147,26 @@ func (t *Tree) hasElectedRoot() bool {
 // getConfirmedOfferAge returns how long a relay has lacked the offers of a quarter of the standbys in ahead, and of at least two.
 // Most standbys are ahead only once the last of them has announced, and the first ones have by then confirmed the lag.
 // An offer counts from the last change of upstream or root, once a standby has been heard since the lag was first seen.
+// A relay that has left the upstream counts as an offer of lagTolerance, since it has measured that lag itself.
 func (t *Tree) getConfirmedOfferAge(now time.Time, ahead []*Edge) time.Duration {
+	if !t.isRelay || !slices.ContainsFunc(ahead, func(e *Edge) bool { return e.LastReceived.After(t.lag.since) }) {
+		return 0
+	}
 	var ages []time.Duration
-	for _, e := range ahead {
-		ages = append(ages, min(e.OfferAge, now.Sub(t.rootSince), now.Sub(t.upstream.relationSince)))
+	for _, e := range t.edges {
+		var age time.Duration
+		if slices.Contains(ahead, e) {
+			age = e.OfferAge
+		}
+		if e.HasLeftUpstream() {
+			age = max(age, lagTolerance)
+		}
+		if age > 0 {
+			ages = append(ages, min(age, now.Sub(t.rootSince), now.Sub(t.upstream.relationSince)))
+		}
 	}
 	count := max(minConfirmingVotes, len(ahead)/4)
-	if !t.isRelay || len(ages) < count || !slices.ContainsFunc(ahead, func(e *Edge) bool { return e.LastReceived.After(t.lag.since) }) {
+	if len(ages) < count {
 		return 0
 	}
 	slices.Sort(ages)

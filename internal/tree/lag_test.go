@@ -82,6 +82,28 @@ func TestTabletNeedsNoLeadToLeaveAnOutvotedRelay(t *testing.T) {
 	}
 }
 
+func TestDoubledToleranceKeepsATabletOnAnOutvotedRelayOnlyIfItsStandbyLagsToo(t *testing.T) {
+	for name, test := range map[string]struct{ isStandbyOutvoted, hasLeftStandby, moves bool }{
+		"the standby is sound":   {false, false, true},
+		"it is outvoted too":     {true, false, false},
+		"the tablet has left it": {false, true, false},
+	} {
+		tablet := New(startTime, "tablet", false)
+		first, second := addRelay(tablet, "first", time.Millisecond), addRelay(tablet, "second", time.Millisecond)
+		tablet.lag.doublings, tablet.lag.lastLag = 1, startTime
+		if second.peerAvoided = []uint64{first.identity}; test.isStandbyOutvoted {
+			second.peerAvoided = append(second.peerAvoided, second.identity)
+		}
+		if test.hasLeftStandby {
+			tablet.lag.avoided = []uint64{second.identity}
+		}
+		runLagging(tablet, lagTolerance/10, Delivery{}, Delivery{OfferAge: lagTolerance}, true)
+		if (tablet.upstream == second) != test.moves {
+			t.Errorf("%s: the standby is the %v, expected moves=%v", name, second.GetRelation(), test.moves)
+		}
+	}
+}
+
 func TestTabletDoesNotJoinARootThatTheRelaysHaveLeft(t *testing.T) {
 	for _, isOutvoted := range []bool{false, true} {
 		tablet := New(startTime, "tablet", false)
@@ -155,6 +177,37 @@ func TestOldOffersConfirmALagOnlyIfSeveralStandbysHaveThem(t *testing.T) {
 			if relay.checkLag(now); root.IsLagging() != (expectedToLeave && checkIndex > 0) {
 				t.Errorf("with %d old offers the root has IsLagging=%v after check %d", oldCount, root.IsLagging(), checkIndex)
 			}
+		}
+	}
+}
+
+// A slow root passes on blocks in bursts, each of which would restart a confirmation.
+func TestVoteAndOldOfferOfAnotherRelayConfirmALag(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterAge, otherAge       time.Duration
+		hasVote, expectedToLeave bool
+	}{
+		"a vote and an old offer":       {0, lagTolerance, true, true},
+		"the voter has a recent offer":  {lagTolerance / 2, lagTolerance, true, true},
+		"there is no vote":              {lagTolerance / 2, lagTolerance, false, false},
+		"only the voter's offer is old": {time.Minute, lagTolerance / 2, true, false},
+		"only the voter has an offer":   {time.Minute, 0, true, false},
+	} {
+		relay, standbys := addSubscribedRelay(time.Minute)
+		root := relay.upstream
+		root.IsStreamDrained, standbys[0].OfferAge, standbys[1].OfferAge = true, test.voterAge, test.otherAge
+		if test.hasVote {
+			standbys[0].peerAvoided = []uint64{root.identity}
+		}
+		for checkIndex := range 2 {
+			now := startTime.Add(time.Duration(checkIndex) * time.Millisecond)
+			for _, e := range relay.edges {
+				e.LastReceived = now
+			}
+			relay.checkLag(now)
+		}
+		if root.IsLagging() != test.expectedToLeave {
+			t.Errorf("%s: the root has IsLagging=%v, expected %v", name, root.IsLagging(), test.expectedToLeave)
 		}
 	}
 }

@@ -28,3 +28,43 @@ func TestShorterLogIsTruncatedUnlessAnOlderWatermarkWasCopiedIn(t *testing.T) {
 	}
 	expectVerdict(10, Stale)
 }
+
+// A kill between the two renames leaves the previous anchor, whose name must not become that of a later one.
+func TestInterruptedAdvanceIsCurrent(t *testing.T) {
+	directory := t.TempDir()
+	tracker := NewTracker(directory, "tablet")
+	if err := tracker.Record(10); err != nil {
+		t.Fatal(err)
+	}
+	previousPath := filepath.Join(tracker.directory, tracker.latest.anchorName)
+	tracker.Advance(11)
+	if err := os.Rename(filepath.Join(tracker.directory, tracker.latest.getSpareName()), previousPath); err != nil {
+		t.Fatal(err)
+	}
+	restarted := NewTracker(directory, "tablet")
+	if verdict, highestEnd, err := restarted.Check(11); verdict != Current || highestEnd != 11 || err != nil {
+		t.Fatalf("Check(11) = %d, %d, %v, expected %d and 11", verdict, highestEnd, err, Current)
+	}
+	err := restarted.Record(11)
+	if _, statError := os.Stat(previousPath); err != nil || statError == nil {
+		t.Errorf("Record(11) = %v, and os.Stat of the previous anchor gives %v, expected that it is removed", err, statError)
+	}
+}
+
+func BenchmarkAdvance(b *testing.B) {
+	tracker := NewTracker(b.TempDir(), "tablet")
+	if err := tracker.Record(0); err != nil {
+		b.Fatal(err)
+	}
+	for end := uint64(1); b.Loop(); end++ {
+		tracker.Advance(end)
+	}
+}
+
+func TestMarkNameHasAnOptionalGeneration(t *testing.T) {
+	for name, generation := range map[string]uint32{"ABCDEFGH_1_2_3_4_0": 0, "0000002a_1_2_3_4_5_60": 60} {
+		if m, isValid := parseMark(name); !isValid || m.stamp.Generation != generation {
+			t.Errorf("parseMark(%q) = %+v, %t, expected the generation %d", name, m, isValid, generation)
+		}
+	}
+}

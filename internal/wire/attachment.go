@@ -23,6 +23,8 @@ type AttachmentQuery struct {
 	IsOffer bool
 	// HasAttachments says that the sender stores any.
 	HasAttachments bool
+	// IsOfCache limits an offer to the files that the relay's state refers to. The relay answers for the others as if it stored them.
+	IsOfCache bool
 }
 
 func (m *AttachmentQuery) listFields() []field {
@@ -31,6 +33,7 @@ func (m *AttachmentQuery) listFields() []field {
 		{2, "files", makeStructs(&m.Files, MaxAttachmentCount)},
 		{3, "offer", makeBool(&m.IsOffer)},
 		{4, "has-attachments", makeBool(&m.HasAttachments)},
+		{5, "of-cache", makeBool(&m.IsOfCache)},
 	}
 }
 

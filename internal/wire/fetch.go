@@ -36,6 +36,9 @@ type Fetch struct {
 	Partials []Partial
 	// AcceptsSnapshot allows EndSnapshot.
 	AcceptsSnapshot bool
+	// MaxLayerBytes, unless it is 0, allows a LayerOffer whose files have up to that size. Models start the IDs of the value models that need no download.
+	MaxLayerBytes int64
+	Models        []block.ID
 	// DropsDotless says that the requester has a hole, and would drop the blocks of format 1.
 	DropsDotless bool
 }
@@ -51,6 +54,8 @@ func (m *Fetch) listFields() []field {
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
 		{11, "head-digests", makeIDs(&m.HeadDigests, MaxHaveCount)},
 		{15, "drops-dotless", makeBool(&m.DropsDotless)},
+		{16, "max-layer-bytes", makeBoundedUint(&m.MaxLayerBytes, MaxFileOffset)},
+		{17, "models", makeIDs(&m.Models, MaxModelCount)},
 	}
 }
 
@@ -141,10 +146,12 @@ const (
 	EndSnapshot
 	// EndPruned means that the receiver lacks blocks which the sender has only as state.
 	EndPruned
+	// EndLayers follows the blocks up to the first layer of a LayerOffer.
+	EndLayers
 )
 
 func (r EndReason) String() string {
-	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned")
+	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned", "layers")
 }
 
 func getEnumName[T ~uint8](value T, names ...string) string {

@@ -10,7 +10,7 @@ import (
 
 // Revision tells apart the builds of one transport.Protocol that cannot sync. Raise it with each
 // incompatible change on any lane. Once a revision is released, a new feature is a Capability instead.
-const Revision = 20
+const Revision = 24
 
 // ErrRevisionMismatch ends a connection with a peer that has another Revision.
 var ErrRevisionMismatch = errors.New("peer has another revision of the protocol")

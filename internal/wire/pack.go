@@ -18,6 +18,8 @@ type PackStart struct {
 	// Digest is that of the payload, or zero if the receiver should not save a prefix of it.
 	Digest block.ID
 	Offset int
+	// ResumesHeader says that Digest and Offset refer to the header and the payload together.
+	ResumesHeader bool
 	// IsRepair and IsFill mark the replies to Repair and Fill, which are not part of a fetch.
 	IsRepair, IsFill bool
 	// IsJournal marks blocks that their author has not merged, and sends without a request.
@@ -28,13 +30,22 @@ type PackStart struct {
 // IsResumable reports whether the receiver should save a prefix of the payload.
 func (m *PackStart) IsResumable() bool { return m.Digest != block.ID{} }
 
+// CountResumableBytes returns the size of what Digest and Offset refer to.
+func (m *PackStart) CountResumableBytes() int {
+	if m.ResumesHeader {
+		return m.HeaderSize + m.PayloadSize
+	}
+	return m.PayloadSize
+}
+
 func (m *PackStart) listFields() []field {
 	return []field{
 		{1, "digest", makeID(&m.Digest)},
-		{2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)},
+		{2, "offset", makeBoundedUint(&m.Offset, m.HeaderSize+m.PayloadSize)},
 		{3, "repair", makeBool(&m.IsRepair)},
 		{4, "fill", makeBool(&m.IsFill)},
 		{5, "journal", makeBool(&m.IsJournal)},
+		{6, "resumes-header", makeBool(&m.ResumesHeader)},
 	}
 }
 
@@ -50,7 +61,11 @@ func (m *PackStart) parseBody(body []byte) error {
 	m.HeaderSize, m.PayloadSize = reader.Count(pack.MaxStreamHeaderBytes), reader.Count(MaxPayloadBytes)
 	tagged := reader.Bytes()
 	m.Data = reader.Rest()
-	return errors.Join(reader.Err(), parseFields(tagged, m.listFields()))
+	err := parseFields(tagged, m.listFields())
+	if size := m.CountResumableBytes(); m.Offset > size || size > MaxPayloadBytes {
+		reader.Failf("field offset is %d in %d resumable bytes, expected at most that size and %d", m.Offset, size, MaxPayloadBytes)
+	}
+	return errors.Join(reader.Err(), err)
 }
 
 // Fragment continues a PackStart. Other messages may come between two fragments.

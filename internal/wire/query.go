@@ -27,10 +27,14 @@ const (
 	PredicateInSnapshot
 	// PredicateAbsent holds for one block that a ready relay and all relays connected to it lack, as do the tablets on the route and their peers.
 	PredicateAbsent
+	// PredicateOnTwoRelays is PredicateMerged for the receiver and for another ready relay that is not leaving the dataset.
+	PredicateOnTwoRelays
+	// PredicateSuperseded asks for a verdict on each of Query.Versions. A peer without a final one asks its connected relays, within the hop limit.
+	PredicateSuperseded
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "absent")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "absent", "on-two-relays", "superseded")
 }
 
 // Query asks whether Predicate holds for each of Refs.
@@ -45,6 +49,8 @@ type Query struct {
 	// IsStanding, for PredicateReadable, delays the answer until it differs from the last one, the
 	// receiver can send one of Refs or a state that has it, or the receiver gets another such query.
 	IsStanding bool
+	// Versions replace Refs for PredicateSuperseded.
+	Versions []block.UndecidedVersion
 }
 
 func (m *Query) listFields() []field {
@@ -55,7 +61,24 @@ func (m *Query) listFields() []field {
 		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
 		{7, "origin", makeText(&m.Origin)},
 		{8, "standing", makeBool(&m.IsStanding)},
+		{9, "versions", makeList(&m.Versions, MaxQueryCount, makeUndecidedVersion)},
 	}
+}
+
+func makeUndecidedVersion(u *block.UndecidedVersion) value {
+	return structValue{fields: []field{
+		{1, "key", sizedValue[[]byte]{target: &u.Key, limit: block.MaxKeyBytes}},
+		{2, "version", makeVersion(&u.Version)},
+		{3, "later", makeList(&u.Later, block.MaxLaterVersions, makeVersion)},
+	}}
+}
+
+func makeVerdict(v *block.Verdict) value {
+	makeWitness := func(witness *[]block.Dot) value {
+		dots := makeList(witness, block.MaxWitnessDots, func(dot *block.Dot) value { return dotValue{target: dot} })
+		return structValue{fields: []field{{1, "dots", dots}}}
+	}
+	return structValue{fields: []field{{1, "witnesses", makeList(&v.Witnesses, block.MaxWitnessCount, makeWitness)}, {2, "final", makeBool(&v.IsFinal)}}}
 }
 
 // Evaluate returns the answer that has the result of holds for each block.
@@ -80,6 +103,8 @@ type Answer struct {
 	UnreadableBits, PrunedBits, UnknownBits []bool
 	// NeedsBlocks, for PredicateMerged, says that the sender may have to fetch merged blocks from the asker: to repair damage, or to fill its history.
 	NeedsBlocks bool
+	// Verdicts has one element for each of the first Query.Versions, at least one, or none if IsRefused.
+	Verdicts []block.Verdict
 }
 
 func (m *Answer) listFields() []field {
@@ -91,6 +116,7 @@ func (m *Answer) listFields() []field {
 		{5, "pruned", makeBits(&m.PrunedBits, MaxQueryCount)},
 		{6, "unknown", makeBits(&m.UnknownBits, MaxQueryCount)},
 		{7, "needs-blocks", makeBool(&m.NeedsBlocks)},
+		{8, "verdicts", makeList(&m.Verdicts, MaxQueryCount, makeVerdict)},
 	}
 }
 

@@ -68,6 +68,8 @@ type HeadsRequest struct {
 	Path []string
 	// RelayDigest covers the relays that the origin knows.
 	RelayDigest uint64
+	// HeadDigest covers the durable heads of the origin. An answer with that Digest omits its Refs.
+	HeadDigest block.ID
 	// Selection is empty in the request of a catch-up, which is never forwarded.
 	Selection readiness.RowSelection
 }
@@ -80,6 +82,7 @@ func (m *HeadsRequest) listFields() []field {
 		{4, "relay-digest", makeUint(&m.RelayDigest)},
 		{6, "selected-names", makeList(&m.Selection.NameHashes, readiness.MaxSelectedNames, makeUint[uint64])},
 		{7, "row-digests", makeList(&m.Selection.Digests, readiness.MaxBucketCount, makeUint[uint64])},
+		{8, "head-digest", makeID(&m.HeadDigest)},
 	}
 }
 

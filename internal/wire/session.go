@@ -102,6 +102,7 @@ func (m *Announce) listFields() []field {
 		{12, "first-awaited", makeText(&m.AwaitedNames[0])},
 		{13, "second-awaited", makeText(&m.AwaitedNames[1])},
 		{16, "third-awaited", makeText(&m.AwaitedNames[2])},
+		{32, "attachment-bytes", makeUint(&m.UnreplicatedAttachmentBytes)},
 	}
 }
 

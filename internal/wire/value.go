@@ -20,7 +20,9 @@ type (
 func (varint) getType() protowire.Type    { return protowire.VarintType }
 func (delimited) getType() protowire.Type { return protowire.BytesType }
 
-type integer interface{ ~uint8 | ~uint64 | ~int }
+type integer interface {
+	~uint8 | ~uint64 | ~int | ~int64
+}
 
 type uintValue[T integer] struct {
 	varint
@@ -113,6 +115,23 @@ func (v dotValue) readContent(reader *codec.Reader) {
 	if v.target.Writer.IsSingle() || v.target.Sequence > block.MaxSequence {
 		reader.Failf("dot %s is invalid", v.target)
 	}
+}
+
+type versionValue struct {
+	delimited
+	target *block.Version
+}
+
+func makeVersion(target *block.Version) value { return versionValue{target: target} }
+
+func (v versionValue) isZero() bool                       { return *v.target == block.Version{} }
+func (v versionValue) appendContent(buffer []byte) []byte { return v.target.Append(buffer) }
+func (v versionValue) describe(IDNamer) string            { return v.target.String() }
+
+func (v versionValue) readContent(reader *codec.Reader) {
+	var encoded [block.VersionBytes]byte
+	reader.Fill(encoded[:])
+	*v.target = block.DecodeVersion(encoded[:])
 }
 
 type bytesValue struct {

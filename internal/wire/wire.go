@@ -63,12 +63,16 @@ var messageTypes = [256]Message{
 	50: new(Fill),
 	51: new(FillRefused),
 	52: new(FillAvailable),
+	55: new(LayerCatalog),
 	60: new(FileRequest),
 	61: new(FileData),
 	62: new(FileRefused),
 	63: new(AttachmentQuery),
 	64: new(AttachmentAnswer),
 	65: new(AttachmentChange),
+	70: new(LayerOffer),
+	71: new(ContentRequest),
+	72: new(Contents),
 }
 
 var kindsByType = func() map[reflect.Type]byte {

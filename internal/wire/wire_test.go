@@ -133,6 +133,8 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"list exceeds limit 256":        slices.Concat(fullGaps, fullGaps[1:]),
 		"number 3 exceeds limit 2":      Encode(&Announce{State: readiness.StateReady + 1}),
 		"number 11 exceeds limit 10":    Encode(&PackStart{PayloadSize: 10, Digest: block.ID{1}, Offset: 11}),
+		"field offset is 11 in 10":      Encode(&PackStart{HeaderSize: 5, PayloadSize: 10, Digest: block.ID{1}, Offset: 11}),
+		"resumable bytes":               Encode(&PackStart{HeaderSize: 5, PayloadSize: MaxPayloadBytes, ResumesHeader: true}),
 		"1073741824 exceeds limit":      Encode(&PackStart{PayloadSize: 1 << 30}),
 		"field partials":                Encode(&Fetch{Partials: []Partial{{Size: MaxPayloadBytes + 1}}}),
 		"decode Route: malformed data:": Encode(&Route{}),

@@ -12,4 +12,4 @@
 
 **Cost.** Up to one round trip and one delayed acknowledgement per import.
 
-**Tests.** `TestAbandonedImportWithUnsentBodyIsNotSaved`, `TestProbedImportGetsAnIntactResponse`, `cases/abandoned_import_overwrites_later_write.py`.
+**Tests.** `TestAbandonedImportWithUnsentBodyIsNotSaved`, `TestProbedImportGetsAnIntactResponse`, `cases/abandoned_writes/abandoned_import_overwrites_later_write.py`.

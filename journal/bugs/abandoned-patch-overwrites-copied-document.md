@@ -16,4 +16,4 @@ and each changed member has exactly the stamp that a patch at the block's time g
 **Cost.** A delayed patch also gets 503 after a newer patch of another member if that superseded a version which is not stored, was in a batch that was dated after its start,
 or has only stamps over 0.5 s ahead.
 
-**Tests.** `TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps`, `cases/abandoned_patch_overwrites_copied_document.py`.
+**Tests.** `TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps`, `cases/abandoned_writes/abandoned_patch_overwrites_copied_document.py`.

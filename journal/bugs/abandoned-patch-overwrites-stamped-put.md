@@ -13,4 +13,4 @@ that the stored versions which it supersedes lack. Any other version, such as a 
 
 **Cost.** A delayed HTTP patch reads each newer version and those that it supersedes. It also gets 503 if a newer patch of another member has arrived in a snapshot.
 
-**Tests.** `TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps`, `cases/abandoned_patch_overwrites_stamped_import.py`.
+**Tests.** `TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps`, `cases/abandoned_writes/abandoned_patch_overwrites_stamped_import.py`.

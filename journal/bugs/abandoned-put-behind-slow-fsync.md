@@ -15,4 +15,4 @@ it fails with `busy` if it would supersede a version that was merged after it be
 
 **Cost.** An HTTP write that is delayed over 1 s and overtaken must be repeated. Only the check of the connection covers the first second, the waits before the body is read, and a writer whose clock is slow.
 
-**Tests.** `TestDelayedRemoteWriteDoesNotSupersedeNewerVersion`, `TestRaceGuardProtectsOnlyVersionsWrittenAfterItsStart`, `cases/abandoned_put_behind_slow_fsync_overwrites.py`.
+**Tests.** `TestDelayedRemoteWriteDoesNotSupersedeNewerVersion`, `TestRaceGuardProtectsOnlyVersionsWrittenAfterItsStart`, `cases/abandoned_writes/abandoned_put_behind_slow_fsync_overwrites.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A few system calls per write. A client that half-closes its connection always counts as disconnected; before, net/http canceled its request in a race.
 
-**Tests.** `TestWriteAbandonedInListenBacklogIsNotSaved`, `cases/abandoned_put_on_paused_node_overwrites.py`.
+**Tests.** `TestWriteAbandonedInListenBacklogIsNotSaved`, `cases/abandoned_writes/abandoned_put_on_paused_node_overwrites.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One system call per read of such a body. A client that half-closes its connection counts as disconnected.
 
-**Tests.** `TestWriteOfDisconnectedClientIsNotSaved`, `cases/canceled_put_overwrites_later_write.py`.
+**Tests.** `TestWriteOfDisconnectedClientIsNotSaved`, `cases/abandoned_writes/canceled_put_overwrites_later_write.py`.

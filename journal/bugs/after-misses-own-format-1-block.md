@@ -15,4 +15,4 @@
 
 **Workaround.** Connect a peer that stores the block, or read a key whose live version it wrote.
 
-**Test.** `cases/after_misses_own_format_1_block.py`, an expected failure.
+**Test.** `cases/upgrades/after_misses_own_format_1_block.py`, an expected failure.

@@ -13,4 +13,4 @@ The backup then succeeds, and `verify` reports the record once. A damaged orphan
 
 **Cost.** Both read those segments once more, and a checkpoint waits meanwhile.
 
-**Tests.** `TestDamageToARecordWithoutBlocksIsFound`, `TestDamageToAnOrphanFileIsFound`, `cases/backup_copies_damaged_staged_record.py`.
+**Tests.** `TestDamageToARecordWithoutBlocksIsFound`, `TestDamageToAnOrphanFileIsFound`, `cases/backups/backup_copies_damaged_staged_record.py`.

@@ -19,4 +19,4 @@ A record and its copy can be adjacent in one segment. The copy files and the ind
 
 **Cost.** One more read of the bad sector for each read that includes it.
 
-**Tests.** `cases/bad_sector_hides_both_copies.py`, which needs large folios to fail, and `TestDirectRetryReadsThePagesOfAFailedFolio`.
+**Tests.** `cases/damage/bad_sector_hides_both_copies.py`, which needs large folios to fail, and `TestDirectRetryReadsThePagesOfAFailedFolio`.

@@ -11,4 +11,4 @@
 **Second fix.** The first one also discarded a download in a read outage, and missed a bad sector in the last page, which fails each append. The download now reads through
 the store's [probe](read-outage-deletes-writes.md), and reads the page after a failed append. `partial/blocks/` and a relay's snapshot cache already drop a file after a read error.
 
-**Tests.** `TestBadSectorInADownloadIsDamage`, `TestReadOutageDoesNotDamageADownload`, `TestBadSectorAtTheEndOfADownloadIsDamage`, `cases/bad_sector_in_download_stalls_tablet.py`.
+**Tests.** `TestBadSectorInADownloadIsDamage`, `TestReadOutageDoesNotDamageADownload`, `TestBadSectorAtTheEndOfADownloadIsDamage`, `cases/damage/bad_sector_in_download_stalls_tablet.py`.

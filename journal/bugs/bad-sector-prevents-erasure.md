@@ -14,4 +14,4 @@ Failing `Erase` instead would stop all later pruning by age.
 
 **Cost.** Each erasure reads the kept files. A record with a permanent bad sector stays, with its values, and keeps `erasure_overdue` set until the operator deletes its file.
 
-**Tests.** `TestErasureZeroesTheSalvagedRecordsOfAnUnreadableFile`, `cases/bad_sector_prevents_erasure.py`.
+**Tests.** `TestErasureZeroesTheSalvagedRecordsOfAnUnreadableFile`, `cases/erasure/bad_sector_prevents_erasure.py`.

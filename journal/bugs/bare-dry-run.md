@@ -12,4 +12,4 @@
 
 **Cost.** Those requests are refused.
 
-**Tests.** `TestAmbiguousRequestChangesNothing`, `cases/dry_run_without_value_reverts.py`.
+**Tests.** `TestAmbiguousRequestChangesNothing`, `cases/reverts/dry_run_without_value_reverts.py`.

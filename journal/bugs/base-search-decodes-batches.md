@@ -1,6 +1,6 @@
 # An offline batch makes a small download take minutes
 
-**Found by** a model tester of sync, with `cases/offline_batch_stalls_edit_download.py`.
+**Found by** a model tester of sync, with `cases/snapshots/offline_batch_stalls_edit_download.py`.
 
 **How it showed.** A tablet had updated 10,000 orders offline in large batches. The relay's edits of the same orders, 70 kB in all, then took 90 s of its CPU time.
 

@@ -1,6 +1,6 @@
 # A relay's catch-up repeats a claimed upload
 
-**Found by** a model tester of the scheduler, from a lead, with `cases/relay_catch_up_repeats_claimed_upload.py`.
+**Found by** a model tester of the scheduler, from a lead, with `cases/transfers/relay_catch_up_repeats_claimed_upload.py`.
 
 **How it showed.** A tablet forwarded 1,000 blocks of its relay, which then returned with the same. The root received 1.61 copies of each.
 

@@ -1,6 +1,6 @@
 # The claims of a slow tablet block another relay's stream
 
-**Found by** a model tester of the scheduler, with `cases/slow_claimed_upload_blocks_relay.py`.
+**Found by** a model tester of the scheduler, with `cases/transfers/slow_claimed_upload_blocks_relay.py`.
 
 **How it showed.** A tablet forwarded 1,000 blocks to the root at 20 kB/s, and a second one forwarded them quickly to another relay. An unrelated write had not passed between the relays after 90 s.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A future certificate or key exchange must fit in 4 KiB.
 
-**Tests.** `TestLargeClientHelloIsRefused`, `TestUnfinishedUpgradeRequestHoldsLittleMemory`, `cases/client_hellos_exceed_memory.py`.
+**Tests.** `TestLargeClientHelloIsRefused`, `TestUnfinishedUpgradeRequestHoldsLittleMemory`, `cases/credentials/client_hellos_exceed_memory.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One copy of the input. With idle input, an early error is returned only when the read returns.
 
-**Tests.** `TestFailedImportStopsReadingItsInput`, `TestImportOfIdleInputEndsWithItsContext`, `cases/client_import_reads_input_after_return.py`, `cases/client_import_ignores_context.py`.
+**Tests.** `TestFailedImportStopsReadingItsInput`, `TestImportOfIdleInputEndsWithItsContext`, `cases/imports/client_import_reads_input_after_return.py`, `cases/imports/client_import_ignores_context.py`.

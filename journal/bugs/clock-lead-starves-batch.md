@@ -10,8 +10,8 @@
 so it cannot win against a write that starts after its return, and the error does not accumulate, since the limit is relative to the node's own clock.
 
 **A bug in the fix,** which another model tester found. A put that had read the batch inherited its time and returned at once, and then beat a later put of an offline tablet
-(`cases/advanced_batch_spreads_clock_error.py`, `TestPutReturnsAfterTheTimeOfItsVersion`). Every write now waits for its versions' times, up to 0.5 s.
-Imports and datastore batches were omitted at first (`cases/import_returns_before_its_versions.py`, `TestImportReturnsAfterTheTimeOfItsVersions`).
+(`cases/clocks/advanced_batch_spreads_clock_error.py`, `TestPutReturnsAfterTheTimeOfItsVersion`). Every write now waits for its versions' times, up to 0.5 s.
+Imports and datastore batches were omitted at first (`cases/imports/import_returns_before_its_versions.py`, `TestImportReturnsAfterTheTimeOfItsVersions`).
 
 **Rejected.** One deadline for all attempts cures patches, but not a client that repeats a conditional batch.
 
@@ -19,4 +19,4 @@ An import could still [date a key over 0.5 s ahead by itself](long-import-return
 
 **Cost.** A reader can see the batch up to 0.5 s before its time. A write takes as much longer as its key's previous version is ahead, so one key takes about 1,000 calls a second.
 
-**Tests.** `TestConditionalBatchAfterAFastClockNeedsOneAttempt`, `TestBatchAfterARecentWriteHasOneVersion`, `cases/small_clock_lead_starves_patch_batch.py`.
+**Tests.** `TestConditionalBatchAfterAFastClockNeedsOneAttempt`, `TestBatchAfterARecentWriteHasOneVersion`, `cases/clocks/small_clock_lead_starves_patch_batch.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to 22 bytes per patched document, and a CRC per read of a plain one. A node of an earlier release ignores the checksum and drops it when it patches, so it still shows the mixture.
 
-**Tests.** `TestValuesOfOneTimeHaveDifferentOrigins`, `TestModel`, `cases/concurrent_puts_merge_after_fast_clock.py`.
+**Tests.** `TestValuesOfOneTimeHaveDifferentOrigins`, `TestModel`, `cases/clocks/concurrent_puts_merge_after_fast_clock.py`.

@@ -20,5 +20,5 @@ A clock that alternates adds no further writer, since one of an earlier hour sui
 
 **Cost.** One writer per correction across the start of an hour, and up to 12 an hour during a reissue.
 
-**Tests.** `cases/corrected_clock_makes_revert_ambiguous.py`, `TestWriteAfterAClockCorrectionDoesNotCountAsReissued`, `TestWriteDuringAReissueDoesNotCountAsReissued`, `TestWritesDuringAReissueAddALimitedNumberOfWriters`, `TestAlternatingOrUnsetClockKeepsItsWriter`.
+**Tests.** `cases/reverts/corrected_clock_makes_revert_ambiguous.py`, `TestWriteAfterAClockCorrectionDoesNotCountAsReissued`, `TestWriteDuringAReissueDoesNotCountAsReissued`, `TestWritesDuringAReissueAddALimitedNumberOfWriters`, `TestAlternatingOrUnsetClockKeepsItsWriter`.
 `TestKnownFaultWriteAfterManyBatchesOfAReissueCountsAsReissued` shows the limit.

@@ -13,4 +13,4 @@ A start with the old credentials takes its revocations back from that file.
 
 **Cost.** One more file, which only a change of CA reads.
 
-**Tests.** `TestDamagedRevocationCopyIsRepairedAfterChangeOfAuthority`, `cases/flipped_bit_after_new_ca_prevents_start.py`.
+**Tests.** `TestDamagedRevocationCopyIsRepairedAfterChangeOfAuthority`, `cases/credentials/flipped_bit_after_new_ca_prevents_start.py`.

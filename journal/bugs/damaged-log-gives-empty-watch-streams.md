@@ -12,4 +12,4 @@
 
 **Cost.** A resumed watch that is behind reads its first pack twice.
 
-**Tests.** `TestWatchThatResumesAtDamageIsRefused`, `cases/damaged_log_gives_empty_watch_streams.py`.
+**Tests.** `TestWatchThatResumesAtDamageIsRefused`, `cases/feeds/damaged_log_gives_empty_watch_streams.py`.

@@ -14,4 +14,4 @@ progress of a snapshot download.
 
 **Cost.** A directory of a later format whose `FORMAT` is damaged too is not recognised as such.
 
-**Tests.** `TestDamagedMetadataDoesNotPreventAStart`, `cases/damaged_metadata_prevents_start.py`.
+**Tests.** `TestDamagedMetadataDoesNotPreventAStart`, `cases/damage/damaged_metadata_prevents_start.py`.

@@ -11,4 +11,4 @@ Likewise, a character that became a newline, or `=` at the end of a line, was de
 
 **Cost.** One pass over a damaged file, and one more signature check for each repair.
 
-**Tests.** `TestSplitDamagedRevocationsKeepsEveryEntryWithOneWrongCharacter` tries five replacements at every offset. `cases/damaged_newline_drops_revocation.py`.
+**Tests.** `TestSplitDamagedRevocationsKeepsEveryEntryWithOneWrongCharacter` tries five replacements at every offset. `cases/credentials/damaged_newline_drops_revocation.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A second file and fsync per revocation. A relay with damage in both copies needs an operator.
 
-**Tests.** `TestDamagedRevocationCopyIsRepaired`, `TestRelayRefusesToStartWithoutIntactRevocations`, `TestRevocationsSurviveCredentialsOfAnotherFleet`, `cases/flipped_bit_drops_revocation.py`, `cases/unreadable_auxiliary_file_prevents_start.py`.
+**Tests.** `TestDamagedRevocationCopyIsRepaired`, `TestRelayRefusesToStartWithoutIntactRevocations`, `TestRevocationsSurviveCredentialsOfAnotherFleet`, `cases/credentials/flipped_bit_drops_revocation.py`, `cases/damage/unreadable_auxiliary_file_prevents_start.py`.

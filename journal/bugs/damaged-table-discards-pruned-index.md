@@ -26,5 +26,5 @@ A node without holes whose log and index are both damaged still rebuilds without
 A tablet's rebuild at a start no longer frees the space of the old index first. A retained index makes an erasure overdue.
 
 **Tests.** `TestRelayDoesNotDiscardADamagedIndexWithHoles`, `TestTabletRetainsADamagedIndexUntilItsHeadsAreConfirmed`, `TestIndexWithUnsavedHeadsIsNeverConfirmed`,
-`TestRebuildRetainsAPrunedIndexUntilASecondConfirmation`, `TestRetainedIndexIsRemovedOnceAPeerHasItsHoles`, `cases/damaged_table_discards_pruned_index.py`.
+`TestRebuildRetainsAPrunedIndexUntilASecondConfirmation`, `TestRetainedIndexIsRemovedOnceAPeerHasItsHoles`, `cases/damage/damaged_table_discards_pruned_index.py`.
 `TestKnownFaultValuesOfARetainedIndexAreNotSalvaged` is an expected failure.

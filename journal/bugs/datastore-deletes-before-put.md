@@ -12,4 +12,4 @@
 
 **Cost.** The blocks of a large datastore batch no longer share an fsync.
 
-**Tests.** `TestLargeBatchCommitsItsPutsFirst`, `cases/refused_datastore_batch_applies_deletes.py`, `cases/revert_on_full_disk_hides_its_deletes.py`.
+**Tests.** `TestLargeBatchCommitsItsPutsFirst`, `cases/interfaces/refused_datastore_batch_applies_deletes.py`, `cases/reverts/revert_on_full_disk_hides_its_deletes.py`.

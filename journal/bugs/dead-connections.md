@@ -10,4 +10,4 @@
 
 **Cost.** One dial per 10 s of silence.
 
-**Tests.** `TestSilentLinkIsReplacedOnlyIfItsPathWorks`, `cases/repeated_outages_keep_dead_connections.py`.
+**Tests.** `TestSilentLinkIsReplacedOnlyIfItsPathWorks`, `cases/connections/repeated_outages_keep_dead_connections.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to 320 kB of line numbers per import.
 
-**Tests.** `TestRefusedWriteFailsTheLaterWritesOfItsCall`, `TestImportErrorNamesTheFirstUnsavedLine`, `cases/import_deletes_after_refused_line.py`, `cases/import_error_names_unsaved_line.py`.
+**Tests.** `TestRefusedWriteFailsTheLaterWritesOfItsCall`, `TestImportErrorNamesTheFirstUnsavedLine`, `cases/imports/import_deletes_after_refused_line.py`, `cases/imports/import_error_names_unsaved_line.py`.

@@ -15,4 +15,4 @@ The tablet regained the value in a snapshot, and reported `lost_writes`.
 
 **Cost.** One query per connection until the answers are complete. The report waits for them, and so for a connection.
 
-**Tests.** `cases/delivered_format_1_write_is_reported_lost.py`. `cases/destroyed_format_1_write_is_reported_after_snapshot.py` shows that a real loss is still reported.
+**Tests.** `cases/upgrades/delivered_format_1_write_is_reported_lost.py`. `cases/upgrades/destroyed_format_1_write_is_reported_after_snapshot.py` shows that a real loss is still reported.

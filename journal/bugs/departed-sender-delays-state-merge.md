@@ -10,4 +10,4 @@
 
 **Cost.** One entry in memory for each waiting peer. Two senders alternate again if one is absent while the other is connected for 30 s in total.
 
-**Tests.** `TestTakeoverDelayCountsAllConnectionsOfAPeer`, `cases/departed_sender_delays_state_merge.py`.
+**Tests.** `TestTakeoverDelayCountsAllConnectionsOfAPeer`, `cases/snapshots/departed_sender_delays_state_merge.py`.

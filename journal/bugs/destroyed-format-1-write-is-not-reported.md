@@ -16,4 +16,4 @@ A write that returned only inside a snapshot [was reported falsely](delivered-fo
 
 **Cost.** A file of 20 bytes and one lookup a second until a peer confirms the write.
 
-**Test.** `cases/destroyed_format_1_write_is_not_reported.py`.
+**Test.** `cases/upgrades/destroyed_format_1_write_is_not_reported.py`.

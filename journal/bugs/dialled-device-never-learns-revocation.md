@@ -10,4 +10,4 @@
 
 **Cost.** The revoked device sees the certificate of the node that dials it. Its socket stays open for 2 s, without other traffic. A released node takes the proof on an open link, but refuses it as a first frame.
 
-**Tests.** `TestDialledDeviceLearnsOfRevocation`, `cases/dialled_device_never_learns_revocation.py`.
+**Tests.** `TestDialledDeviceLearnsOfRevocation`, `cases/credentials/dialled_device_never_learns_revocation.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** An empty relay that another empty relay has dialled accepts such a tablet while its own seeds are down. The dialling relay already did, and passed the dataset on.
 
-**Tests.** `TestDialledEmptyRelayTakesTheDatasetOfTheFirstTablet`, `cases/initialized_tablet_is_refused_by_new_fleet.py`.
+**Tests.** `TestDialledEmptyRelayTakesTheDatasetOfTheFirstTablet`, `cases/readiness/initialized_tablet_is_refused_by_new_fleet.py`.

@@ -17,4 +17,4 @@ A read that overlaps a rewrite compares the state again, since old marks on the 
 **Checked and left.** The automatic drop on a full disk keeps no own block. It needs a connected peer that has merged every staged block, so the node returns to its state before the fetch.
 Unreplicated blocks have their orphan files. Kept packs have [their own question](kept-blocks-fill-disk.md).
 
-**Tests.** `cases/drop_staged_fills_disk.py`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.
+**Tests.** `cases/full_disks/drop_staged_fills_disk.py`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.

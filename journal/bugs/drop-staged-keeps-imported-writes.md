@@ -14,4 +14,4 @@ Where the times prove nothing, a live version with equal content counts if it is
 
 **Cost.** A drop reads one block for each version that is newer than a kept write of its key.
 
-**Tests.** `cases/drop_staged_keeps_imported_writes.py`, `TestDropStagedRemovesAWriteWhoseReplacementIsSuperseded`, `TestDropStagedRemovesAWriteThatWasImportedWithASlowClock`, `TestDropStagedKeepsAWriteAtTheMaximumTime`.
+**Tests.** `cases/damage/drop_staged_keeps_imported_writes.py`, `TestDropStagedRemovesAWriteWhoseReplacementIsSuperseded`, `TestDropStagedRemovesAWriteThatWasImportedWithASlowClock`, `TestDropStagedKeepsAWriteAtTheMaximumTime`.

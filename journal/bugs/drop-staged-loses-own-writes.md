@@ -13,6 +13,6 @@ The drop on a full disk keeps nothing, since a peer has confirmed those blocks.
 
 **Cost.** Kept blocks stay unplaced until they merge or the device writes their keys again. That includes a reissued format 1 block whose key another device has overwritten since. A drop reads the live versions of the keys in own blocks.
 
-**Tests.** `TestDropStagedKeepsOwnWritesFromAPeer`, `cases/drop_staged_loses_own_writes.py`.
+**Tests.** `TestDropStagedKeepsOwnWritesFromAPeer`, `cases/damage/drop_staged_loses_own_writes.py`.
 
 **Regressions.** A model tester of this fix found three: [a full disk](drop-staged-fills-disk.md), [a slow merge](kept-staged-blocks-delay-convergence.md) and [a kept import](drop-staged-keeps-imported-writes.md).

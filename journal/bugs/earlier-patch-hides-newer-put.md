@@ -12,4 +12,4 @@ The abandoned patch then replaced a member of the put. All clocks were correct.
 **Cost.** In the first attempt, each queued patch read the versions of its predecessors: 2,000 concurrent patches of one key took 36 s instead of 7.4 s.
 A search now stops where the previous one in the key's queue began, if that found no put and its guard protects at least the same versions. They then took 5.8 s. Each figure is one run on a busy machine.
 
-**Tests.** `TestDelayedRemotePatchFindsAPutBehindAnEarlierPatch`, `cases/earlier_patch_hides_newer_put.py`. `TestRaceGuardCoversNoEarlierGuard` checks the comparison of guards. None has a slow clock, which gives the same blocks.
+**Tests.** `TestDelayedRemotePatchFindsAPutBehindAnEarlierPatch`, `cases/documents/earlier_patch_hides_newer_put.py`. `TestRaceGuardCoversNoEarlierGuard` checks the comparison of guards. None has a slow clock, which gives the same blocks.

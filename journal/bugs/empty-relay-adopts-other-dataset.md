@@ -14,4 +14,4 @@
 
 **Cost.** A relay whose seeds are all down does not join from a tablet that has never met a relay. One optional field.
 
-**Tests.** `TestEmptyRelayTakesNoDatasetFromATabletThatHasMetNoRelay`, `TestEmptyRelaysTakeTheDatasetOfTheFirstTablet`, `cases/replaced_relay_adopts_other_dataset.py`.
+**Tests.** `TestEmptyRelayTakesNoDatasetFromATabletThatHasMetNoRelay`, `TestEmptyRelaysTakeTheDatasetOfTheFirstTablet`, `cases/readiness/replaced_relay_adopts_other_dataset.py`.

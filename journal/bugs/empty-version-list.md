@@ -12,4 +12,4 @@
 
 **Cost.** One new condition.
 
-**Tests.** `TestConditionOnKeyWithoutVersionsRefusesATombstone`, `cases/put_if_versions_drops_later_edit.py`.
+**Tests.** `TestConditionOnKeyWithoutVersionsRefusesATombstone`, `cases/documents/put_if_versions_drops_later_edit.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `cmd/dagkv/testdata/scripts/sync.txtar`, `cases/enroll_checks_revoked_name_late.py`.
+**Tests.** `cmd/dagkv/testdata/scripts/sync.txtar`, `cases/credentials/enroll_checks_revoked_name_late.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One new field.
 
-**Tests.** `TestFailedImportStopsReadingItsInput`, `cases/batch_over_conflicts_fails_with_500.py`, `cases/client_does_not_match_disk_full.py`.
+**Tests.** `TestFailedImportStopsReadingItsInput`, `cases/documents/batch_over_conflicts_fails_with_500.py`, `cases/full_disks/client_does_not_match_disk_full.py`.

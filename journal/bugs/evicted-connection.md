@@ -12,4 +12,4 @@
 
 **Cost.** A new connection after an eviction.
 
-**Tests.** `TestEvictionEndsTheConnectionOfAPost`, `cases/eviction_cancels_keepalive_connection.py`, `cases/stalled_revert_blocks_backup.py`.
+**Tests.** `TestEvictionEndsTheConnectionOfAPost`, `cases/abandoned_writes/eviction_cancels_keepalive_connection.py`, `cases/reverts/stalled_revert_blocks_backup.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestEvictedHistoryImportSavesItsEarlierBlocks`, `cases/evicted_history_import_reports_closed.py`.
+**Tests.** `TestEvictedHistoryImportSavesItsEarlierBlocks`, `cases/imports/evicted_history_import_reports_closed.py`.

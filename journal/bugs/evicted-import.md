@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestEvictedImportSavesItsEarlierLines`, `cases/evicted_import_drops_earlier_lines.py`.
+**Tests.** `TestEvictedImportSavesItsEarlierLines`, `cases/imports/evicted_import_drops_earlier_lines.py`.

@@ -13,4 +13,4 @@ A refusal was rejected: the retained index can hold the space that the staging n
 
 **Cost.** The export reads the orphan files.
 
-**Test.** `cases/export_on_full_disk_ignores_orphans.py`.
+**Test.** `cases/full_disks/export_on_full_disk_ignores_orphans.py`.

@@ -13,4 +13,4 @@ and the originals were given up.
 
 **Cost.** None.
 
-**Tests.** `TestReissueIsRepeatedAfterAFailedBackgroundFsync`, `cases/failed_fsync_drops_reissued_writes.py`.
+**Tests.** `TestReissueIsRepeatedAfterAFailedBackgroundFsync`, `cases/damage/failed_fsync_drops_reissued_writes.py`.

@@ -13,4 +13,4 @@ Pebble removes tables asynchronously, so a check at the end of `Erase` would hav
 
 **Cost.** None.
 
-**Tests.** `TestFailedRemovalOfATableIsRetried`, `cases/failed_unlink_prevents_erasure.py`.
+**Tests.** `TestFailedRemovalOfATableIsRetried`, `cases/erasure/failed_unlink_prevents_erasure.py`.

@@ -24,5 +24,5 @@ The heads are those at the time of the request, so the device also waits for the
 A failing node cannot close its probe of a failing tablet, so two in a row name no heads.
 
 **Tests.** `TestFailingRelayDoesNotBlockARecoveryWithManyHeads`, `TestFailingTabletDoesNotBlockARecoveryWithManyHeads`, `TestFailingRelayNamesTheHeadsThatAnAnnouncementOmits`, `TestFailingRelayNamesTheHeadsOfAForwardedUpload`,
-`TestLaterWritesDoNotPostponeARecoveryBesideAFailingRelay`, `TestUploadThatLeavesAFailingRelayIsFollowed`, `cases/failing_disk_blocks_recovery_with_many_heads.py`.
+`TestLaterWritesDoNotPostponeARecoveryBesideAFailingRelay`, `TestUploadThatLeavesAFailingRelayIsFollowed`, `cases/readiness/failing_disk_blocks_recovery_with_many_heads.py`.
 `TestKnownFaultFailingRelayBlocksARecoveryWithThousandsOfHeads` and `TestKnownFaultFailingTabletOfAFailingRelayBlocksARecovery` show the rest.

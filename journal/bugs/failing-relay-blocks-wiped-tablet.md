@@ -19,4 +19,4 @@ The relay named no heads if a tablet had announced four or more, or forwarded up
 
 **Cost.** Two optional fields in `Heads`, and one in the status. A failing relay sends its heads once for each repeated request.
 
-**Tests.** `TestReplacedDiskPassesAFailingRelayOnlyWithItsUploads`, `cases/failing_relay_blocks_wiped_tablet.py`, `TestFailingRelayDoesNotBlockARecoveryWithManyHeads`.
+**Tests.** `TestReplacedDiskPassesAFailingRelayOnlyWithItsUploads`, `cases/readiness/failing_relay_blocks_wiped_tablet.py`, `TestFailingRelayDoesNotBlockARecoveryWithManyHeads`.

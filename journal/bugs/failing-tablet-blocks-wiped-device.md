@@ -21,4 +21,4 @@ While a device waits, its health names the tablet next to the relay, which may b
 
 **Cost.** A failing tablet sends its heads once for each repeated probe. Earlier releases ignore the named heads, and keep waiting.
 
-**Tests.** `TestReplacedDiskPassesAFailingTabletOnlyWithItsUploads`, `cases/failing_tablet_blocks_wiped_device.py`, `TestFailingTabletDoesNotBlockARecoveryWithManyHeads`.
+**Tests.** `TestReplacedDiskPassesAFailingTabletOnlyWithItsUploads`, `cases/readiness/failing_tablet_blocks_wiped_device.py`, `TestFailingTabletDoesNotBlockARecoveryWithManyHeads`.

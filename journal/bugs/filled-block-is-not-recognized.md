@@ -12,4 +12,4 @@
 
 **Cost.** One more index lookup per view for a waiting request on a node with holes.
 
-**Tests.** `TestWaitForBlockFindsAFilledBlock`, `cases/filled_block_is_not_recognized.py`.
+**Tests.** `TestWaitForBlockFindsAFilledBlock`, `cases/confirmations/filled_block_is_not_recognized.py`.

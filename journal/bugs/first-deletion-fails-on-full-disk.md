@@ -16,4 +16,4 @@ The last one then had a single record, and the test's damage left none of the or
 
 **Cost.** 2 KiB, and two fsyncs in the first start.
 
-**Tests.** `TestFirstWriteNeedsNoSpaceForTheLastWriteFile`, `cases/first_deletion_on_full_disk.py`.
+**Tests.** `TestFirstWriteNeedsNoSpaceForTheLastWriteFile`, `cases/full_disks/first_deletion_on_full_disk.py`.

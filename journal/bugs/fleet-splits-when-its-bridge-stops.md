@@ -14,6 +14,6 @@ Keeping every redundant link between the groups was rejected: it does nothing fo
 **Cost.** While a relay is down, every other relay causes up to four dials of it by tablets in 10 s, and at most one in 30 s on each tablet. That lasts until the relays forget the address, after 7 days of uptime.
 If few followers reach both groups, the rotation takes 2.5 s per follower to find one. Relays with `--discovery=false` send no request.
 
-**Tests.** `TestTabletDialsTheRelayThatItsUpstreamCannotReach`, `TestDialRequestsRotateAmongTheFollowers`, `cases/fleet_splits_when_bridge_tablet_leaves.py`.
+**Tests.** `TestTabletDialsTheRelayThatItsUpstreamCannotReach`, `TestDialRequestsRotateAmongTheFollowers`, `cases/connections/fleet_splits_when_bridge_tablet_leaves.py`.
 With the fix, 14 to 16 of the tester's 16 tablets had a link to both groups, so the set-up of its case failed. The case now keeps four spare tablets that have never reached the other group.
 It fails without the fix, and converged in 2.3 s with it.

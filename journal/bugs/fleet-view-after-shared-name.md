@@ -12,4 +12,4 @@
 
 **Cost.** The view is outdated for 30 s and one keepalive interval.
 
-**Tests.** `TestRunThatOutlivesHigherEpochIsReported`, `cases/fleet_view_freezes_after_shared_name.py`.
+**Tests.** `TestRunThatOutlivesHigherEpochIsReported`, `cases/credentials/fleet_view_freezes_after_shared_name.py`.

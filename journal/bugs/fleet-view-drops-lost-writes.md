@@ -11,4 +11,4 @@ connection after a restart erased the loss too. It now takes that code from the 
 
 **Cost.** None.
 
-**Tests.** `TestFleetViewKeepsLostWritesUntilAcknowledged`, `cases/fleet_view_drops_lost_writes.py`.
+**Tests.** `TestFleetViewKeepsLostWritesUntilAcknowledged`, `cases/damage/fleet_view_drops_lost_writes.py`.

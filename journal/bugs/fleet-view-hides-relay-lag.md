@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestLagIncludesLagOfReportingRelay`, `cases/fleet_view_hides_lag_behind_slow_relay.py`.
+**Tests.** `TestLagIncludesLagOfReportingRelay`, `cases/status/fleet_view_hides_lag_behind_slow_relay.py`.

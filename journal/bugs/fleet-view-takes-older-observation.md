@@ -14,4 +14,4 @@ The reverse case was wrong too: a standby that alone had heard of the writes nev
 
 **Cost.** About 4 bytes per record. Relays of earlier releases ignore the field, and their reports are ordered as before.
 
-**Tests.** `TestOlderObservationNeverHidesUnreplicatedWrites`, `TestTakeoverNeedsContactAfterDisconnect`, `cases/standby_erases_only_copy_warning.py`, `cases/paused_relay_erases_only_copy_warning.py`.
+**Tests.** `TestOlderObservationNeverHidesUnreplicatedWrites`, `TestTakeoverNeedsContactAfterDisconnect`, `cases/confirmations/standby_erases_only_copy_warning.py`, `cases/confirmations/paused_relay_erases_only_copy_warning.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestDeriveHealthReportsRootCause`, `cases/relays_without_init_report_info.py`.
+**Tests.** `TestDeriveHealthReportsRootCause`, `cases/status/relays_without_init_report_info.py`.

@@ -16,4 +16,4 @@ A refusal or a disconnect of the upstream starts the inquiry over, so a lagging 
 
 **Cost.** One query per connection, repeated each second while the upstream refuses it.
 
-**Tests.** `cases/destroyed_format_1_write_is_unreported_behind_tablet.py`. The fleet without relays had [a bug of its own](false-format-1-loss-without-relays.md). No test covers the refusal.
+**Tests.** `cases/upgrades/destroyed_format_1_write_is_unreported_behind_tablet.py`. The fleet without relays had [a bug of its own](false-format-1-loss-without-relays.md). No test covers the refusal.

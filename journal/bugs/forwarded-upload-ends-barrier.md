@@ -13,4 +13,4 @@ and it probes its own subscribers in turn. It also announces its heads before it
 
 **Cost.** One optional field in `Announce`, an announcement when it changes, and up to two requests a second for each open probe.
 
-**Tests.** `TestReplacedDiskWaitsForAForwardedUpload`, `cases/forwarded_upload_ends_barrier.py`.
+**Tests.** `TestReplacedDiskWaitsForAForwardedUpload`, `cases/readiness/forwarded_upload_ends_barrier.py`.

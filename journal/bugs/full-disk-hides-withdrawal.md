@@ -16,4 +16,4 @@ That needs a full file system that copies on write, or a disk that was already f
 
 **Cost.** A file of 2 KiB, and its fsync whenever the counts change on a full disk. Until the commit, another peer takes a confirmation over only if it has all blocks of that writer.
 
-**Tests.** `TestWithdrawalTakesEffectOnAFullDisk`, `cases/full_disk_hides_withdrawn_confirmation.py`.
+**Tests.** `TestWithdrawalTakesEffectOnAFullDisk`, `cases/full_disks/full_disk_hides_withdrawn_confirmation.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** One failing file write per step, under the commit lock, while the disk is full. A node that stops before it has space keeps the empty file.
 
-**Tests.** `TestHoleHeadsAreSavedOnceTheDiskHasSpace`, `cases/full_disk_prune_retains_index_forever.py`.
+**Tests.** `TestHoleHeadsAreSavedOnceTheDiskHasSpace`, `cases/full_disks/full_disk_prune_retains_index_forever.py`.

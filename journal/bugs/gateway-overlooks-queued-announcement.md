@@ -17,4 +17,4 @@ The first attempt stalled three existing tests: a gateway awaited its probe on a
 
 **Limits.** A gateway of an earlier release still overlooks such an upload. From reading: on a link that delivers only whole frames, a gateway announces no upload, and is asked only within 15 s of the last block that it has forwarded.
 
-**Tests.** `TestReplacedDiskWaitsForAnAnnouncementThatIsQueuedForAGateway`, `cases/gateway_overlooks_queued_announcement.py`.
+**Tests.** `TestReplacedDiskWaitsForAnAnnouncementThatIsQueuedForAGateway`, `cases/readiness/gateway_overlooks_queued_announcement.py`.

@@ -12,4 +12,4 @@
 
 That fix covered only one restart after the gateway's first answer, which was [a bug](repeated-gateway-restarts-end-upload-barrier.md).
 
-**Tests.** `TestReplacedDiskWaitsForAnUploadAcrossAGatewayRestart`, `cases/gateway_restart_ends_upload_barrier.py`.
+**Tests.** `TestReplacedDiskWaitsForAnUploadAcrossAGatewayRestart`, `cases/readiness/gateway_restart_ends_upload_barrier.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `cases/paused_node_ends_silently_on_hangup.py`.
+**Test.** `cases/interfaces/paused_node_ends_silently_on_hangup.py`.

@@ -1,6 +1,6 @@
 # The backlog of a reconnected site arrives twice
 
-**Found by** a model tester of the transfer protocol, with `cases/healed_site_sends_backlog_twice.py`.
+**Found by** a model tester of the transfer protocol, with `cases/connections/healed_site_sends_backlog_twice.py`.
 
 **How it showed.** A relay and its tablet returned with the same 1,200 blocks, four times. In 3 of 10 runs another relay received 1.25 to 1.43 copies of each block, depending on the order of the connections.
 

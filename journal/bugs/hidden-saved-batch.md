@@ -12,4 +12,4 @@
 
 **Cost.** Up to 706 kB per error.
 
-**Tests.** `TestRelayTimeoutReturnsTheLargestBatch`, `cases/client_hides_saved_batch_after_relay_timeout.py`.
+**Tests.** `TestRelayTimeoutReturnsTheLargestBatch`, `cases/interfaces/client_hides_saved_batch_after_relay_timeout.py`.

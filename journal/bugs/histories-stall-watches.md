@@ -10,4 +10,4 @@
 
 **Cost.** One more decoded pack, of up to 8 MiB, on a tablet, and two on a relay. A tablet reads one history at a time.
 
-**Tests.** `TestHistoryTakesNoWatchSlot`, `cases/key_histories_stall_watches.py`.
+**Tests.** `TestHistoryTakesNoWatchSlot`, `cases/feeds/key_histories_stall_watches.py`.

@@ -16,4 +16,4 @@ and a hole before a purge are unreported gaps. The last version is then truncate
 **Cost.** A page after the last line of a truncated history gets 410 instead of no lines, since `start_after` does not say whether the client has seen the flag.
 On a node that lacks blocks from before a purge, the last version of every history is truncated.
 
-**Tests.** `TestHistoryFailsAfterAPruneDuringIt`, `TestHistoryPagesContinueAfterATruncatedVersion`, `TestHistoryReportsAnUnstoredPurge`, `cases/paged_history_ends_without_truncated.py`.
+**Tests.** `TestHistoryFailsAfterAPruneDuringIt`, `TestHistoryPagesContinueAfterATruncatedVersion`, `TestHistoryReportsAnUnstoredPurge`, `cases/feeds/paged_history_ends_without_truncated.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** With another kind of idle reader, or a replaced transport, the call still waits for the read or for its context.
 
-**Tests.** `TestRefusedImportOfIdlePipeReturns`, `TestImportOfIdlePipeEndsWithItsConnection`, `cases/failed_import_hangs_on_idle_pipe.py`.
+**Tests.** `TestRefusedImportOfIdlePipeReturns`, `TestImportOfIdlePipeEndsWithItsConnection`, `cases/imports/failed_import_hangs_on_idle_pipe.py`.

@@ -12,4 +12,4 @@
 
 **Cost and limits.** The command holds up to two such bodies in memory. An object that takes several reads, as from a slow pipe, fails at such a member and says that the earlier records were saved.
 
-**Tests.** `TestImportOfARefusedBatchWritesNothing`, `cases/import_ignores_envelope_conditions.py`.
+**Tests.** `TestImportOfARefusedBatchWritesNothing`, `cases/imports/import_ignores_envelope_conditions.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestFailedDialLeavesImportInputUnread`, `cases/client_import_consumes_input_before_dial.py`.
+**Tests.** `TestFailedDialLeavesImportInputUnread`, `cases/imports/client_import_consumes_input_before_dial.py`.

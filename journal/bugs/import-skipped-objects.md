@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestImportFormatsDropNoRecord`, `cases/import_skips_objects_after_envelope.py`.
+**Tests.** `TestImportFormatsDropNoRecord`, `cases/imports/import_skips_objects_after_envelope.py`.

@@ -16,4 +16,4 @@ Removing replaced blocks at once: their descendants could no longer merge if the
 
 **Cost.** About 35 bytes in the index for each such key, which are never removed, and a few MB of memory at most. While such blocks exist, each local write hashes its keys.
 
-**Tests.** `cases/imported_kept_blocks_stall_until_current.py`, `TestDropStagedRemovesAWriteWhoseReplacementIsPruned`, `TestWriteAfterARestartRecordsTheReplacementOfAStagedKey`.
+**Tests.** `cases/confirmations/imported_kept_blocks_stall_until_current.py`, `TestDropStagedRemovesAWriteWhoseReplacementIsPruned`, `TestWriteAfterARestartRecordsTheReplacementOfAStagedKey`.

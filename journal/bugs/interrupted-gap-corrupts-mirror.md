@@ -14,4 +14,4 @@ they were discarded, or it had some although its cursor was empty.
 
 **Cost.** One more listing of the prefix after such an error, and two bytes in that cursor.
 
-**Tests.** `TestCursorAfterAnInterruptedGapGetsAReset`, `cases/interrupted_reset_empties_mirror.py`, `cases/interrupted_gap_leaves_deleted_keys_in_mirror.py`.
+**Tests.** `TestCursorAfterAnInterruptedGapGetsAReset`, `cases/feeds/interrupted_reset_empties_mirror.py`, `cases/feeds/interrupted_gap_leaves_deleted_keys_in_mirror.py`.

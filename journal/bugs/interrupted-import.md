@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestCanceledImportResetsItsConnection`, `cases/interrupted_import_overwrites_later_put.py`.
+**Tests.** `TestCanceledImportResetsItsConnection`, `cases/abandoned_writes/interrupted_import_overwrites_later_put.py`.

@@ -14,4 +14,4 @@ It decides for each pack and apart from the staged blocks, so one pack that no p
 **Cost.** A full node reads its kept packs twice after each drop or snapshot, and after each answer that confirms a tip. It asks about 16,384 tips at a time, and repeats that on a connection after 15 s, doubling up to 10 minutes.
 If no peer has any of those, later packs stay. As with staged blocks, the peer then has the only copy until the node fetches it again. No format or protocol changes.
 
-**Tests.** `cases/kept_blocks_fill_disk_for_good.py`, `TestFullDiskDropsOnlyKeptBlocksThatAPeerHasMerged`.
+**Tests.** `cases/full_disks/kept_blocks_fill_disk_for_good.py`, `TestFullDiskDropsOnlyKeptBlocksThatAPeerHasMerged`.

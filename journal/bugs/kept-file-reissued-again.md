@@ -11,4 +11,4 @@ A rebuild of the index forgets those entries, so a truncation is also saved as t
 
 **Cost.** One index lookup for each salvaged local block of an evicted writer, and one empty file for each truncated writer.
 
-**Tests.** `TestKeptFileIsNotReissuedAgainAfterItsWriterIsEvicted`, `cases/kept_file_is_reissued_again.py`.
+**Tests.** `TestKeptFileIsNotReissuedAgainAfterItsWriterIsEvicted`, `cases/damage/kept_file_is_reissued_again.py`.

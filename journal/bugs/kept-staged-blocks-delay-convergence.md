@@ -21,4 +21,4 @@ The pass over unplaced blocks merges the kept ones that are ready, and remembers
 **Cost.** Kept blocks are fetched again, and count in [`kept_blocks`](until-current-ignores-kept-blocks.md) instead of `staged_blocks`. The pass first had [a limit on those parents](kept-block-above-parent-limit-waits.md).
 A kept format 1 block is [unplaced](unplaced-blocks-never-merge.md) for a later snapshot, so [the download asks about it](snapshot-ignores-kept-blocks.md).
 
-**Tests.** `cases/kept_staged_blocks_delay_convergence.py`, `TestKeptBlocksMergeWhenTheirParentsDo`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.
+**Tests.** `cases/damage/kept_staged_blocks_delay_convergence.py`, `TestKeptBlocksMergeWhenTheirParentsDo`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.

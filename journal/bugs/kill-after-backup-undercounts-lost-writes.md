@@ -12,4 +12,4 @@
 
 **Cost.** 512 bytes per unconfirmed writer of one run. A write still overwrites one sector.
 
-**Tests.** `TestLossOfTheLastWritesOfSeveralWritersIsReported`, `cases/kill_after_backup_undercounts_lost_writes.py`.
+**Tests.** `TestLossOfTheLastWritesOfSeveralWritersIsReported`, `cases/backups/kill_after_backup_undercounts_lost_writes.py`.

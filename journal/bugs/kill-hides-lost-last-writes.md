@@ -31,4 +31,4 @@ If that sector cannot be written, a new file replaces it. If that fails too, the
 
 The run with 178 ms made only 12 calls, and its cause was not traced. Three later pairs of `Put` took 617, 520 and 467 µs before, and 796, 728 and 893 µs after.
 
-**Tests.** `TestLossOfTheLastWritesAfterAKillIsReported`, `TestWriteFailsOnlyIfNoLastWriteFileCanBeSaved`, `cases/kill_hides_lost_last_writes.py`.
+**Tests.** `TestLossOfTheLastWritesAfterAKillIsReported`, `TestWriteFailsOnlyIfNoLastWriteFileCanBeSaved`, `cases/damage/kill_hides_lost_last_writes.py`.

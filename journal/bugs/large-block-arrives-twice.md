@@ -1,6 +1,6 @@
 # A large block arrives from two relays at once
 
-**Found by** a model tester of sync, with `cases/large_blocks_arrive_twice.py`.
+**Found by** a model tester of sync, with `cases/transfers/large_blocks_arrive_twice.py`.
 
 **How it showed.** A tablet with two relays received 1.72 copies of a 1 MB value, in 68 s instead of 40.
 

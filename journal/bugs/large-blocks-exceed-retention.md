@@ -8,4 +8,4 @@
 
 **Cost.** A proposal reads the links of up to 256 more blocks. No attempt failed.
 
-**Tests.** `TestPruneBudgetAppliesToFewLargeBlocks`, `cases/large_blocks_exceed_retention.py`.
+**Tests.** `TestPruneBudgetAppliesToFewLargeBlocks`, `cases/erasure/large_blocks_exceed_retention.py`.

@@ -1,6 +1,6 @@
 # Large blocks from ten peers exhaust a tablet's memory
 
-**Found by** a model tester of sync, with `cases/site_batches_exhaust_tablet_memory.py`.
+**Found by** a model tester of sync, with `cases/memory/site_batches_exhaust_tablet_memory.py`.
 
 **How it showed.** Ten tablets uploaded batches of 4 MB to one tablet, which passed them on. It exceeded 256 MiB, or was killed at that limit.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestWriteWithoutSpaceForItsLastWriteSectorIsNotSaved`, `cases/last_write_refusal_omits_disk_full.py`.
+**Tests.** `TestWriteWithoutSpaceForItsLastWriteSectorIsNotSaved`, `cases/full_disks/last_write_refusal_omits_disk_full.py`.

@@ -13,4 +13,4 @@
 **Cost.** A replaced relay waits for the backlog of every such tablet that connects during its catch-up, and 15 s for one that leaves. That included offline writes, which was [a bug](offline-writes-of-late-tablets-block-recovery.md).
 A replaced tablet waits without a timeout for one that leaves before its target is reached, as it did for an early one.
 
-**Tests.** `TestLateTabletIsAwaitedOnlyIfItRemembersTheDevice`, `cases/late_neighbour_is_not_awaited.py`, `cases/replaced_relay_ignores_late_tablet.py`.
+**Tests.** `TestLateTabletIsAwaitedOnlyIfItRemembersTheDevice`, `cases/readiness/late_neighbour_is_not_awaited.py`, `cases/readiness/replaced_relay_ignores_late_tablet.py`.

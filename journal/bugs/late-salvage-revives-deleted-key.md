@@ -15,4 +15,4 @@ of an empty file. A late salvage omits the device's versions of that key up to t
 
 **Cost.** One empty file for each such key, until no kept file remains.
 
-**Tests.** `TestLateSalvageOmitsAWriteThatTheDeviceHadSuperseded`, `cases/late_salvage_revives_deleted_key.py`.
+**Tests.** `TestLateSalvageOmitsAWriteThatTheDeviceHadSuperseded`, `cases/damage/late_salvage_revives_deleted_key.py`.

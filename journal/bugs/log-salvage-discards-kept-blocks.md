@@ -18,4 +18,4 @@ They return as kept packs. A kept pack needs an empty staging area, so they are 
 
 **Cost.** A start with a damaged log reads the segments past the damage up to twice more, and fails if the copy does not fit. Blocks that are staged again have no second copy until the next drop.
 
-**Tests.** `cases/log_salvage_discards_kept_blocks.py`, `TestCutOfTheLogKeepsOwnStagedAndKeptBlocks`.
+**Tests.** `cases/damage/log_salvage_discards_kept_blocks.py`, `TestCutOfTheLogKeepsOwnStagedAndKeptBlocks`.

@@ -19,8 +19,8 @@ An import waits after each group. It also waits before a group with over 250 ver
 | End a group at 250 versions of one key | Built first. `TestImportDoesNotOverwriteWriteMadeAfterItsStart` failed, since a part of a group became visible earlier. |
 | At most 250 blocks in any group | Rejected: eight times the fsyncs for an import of distinct keys. |
 
-**Cost.** An import writes one key in at most 1,000 blocks a second. So the imports of `TestRevertKeepsFrequentWritesBeforeSince` and `cases/frequent_writes_extend_revert.py` take 40 s, and leave no lead.
+**Cost.** An import writes one key in at most 1,000 blocks a second. So the imports of `TestRevertKeepsFrequentWritesBeforeSince` and `cases/reverts/frequent_writes_extend_revert.py` take 40 s, and leave no lead.
 `TestRevertKeepsAWriteOverAWrongClockBeforeSince` has that trigger.
 
 **Tests.** `TestLongImportKeepsUpWithTheClock`, `TestImportWaitsForItsOwnLeadAfterAFastClock`, `TestConcurrentPutsOfOneKeyReturnAfterTheirTimes`, `TestRevertReportsAVersionAfterItsTime`,
-`cases/long_import_returns_before_its_versions.py`.
+`cases/imports/long_import_returns_before_its_versions.py`.

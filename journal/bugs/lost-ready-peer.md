@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestReadyPeerThatIsRevokedOrRestoredIsNoLongerRequired`, `cases/restored_relay_and_wiped_tablet_deadlock.py`, `cases/revocation_does_not_end_recovery.py`.
+**Tests.** `TestReadyPeerThatIsRevokedOrRestoredIsNoLongerRequired`, `cases/readiness/restored_relay_and_wiped_tablet_deadlock.py`, `cases/credentials/revocation_does_not_end_recovery.py`.

@@ -14,4 +14,4 @@ Two runs that started with 2 MB free, and got space just before the reconnect, p
 
 **Cost.** Those batches take space from the catch-up.
 
-**Test.** `cases/low_disk_rebuild_reissues_format_1_writes.py`.
+**Test.** `cases/upgrades/low_disk_rebuild_reissues_format_1_writes.py`.

@@ -1,6 +1,6 @@
 # Many gaps stall the sweep, and their fetch
 
-**Found by** a model tester of sync, with `cases/many_gaps_stall_sweep.py`.
+**Found by** a model tester of sync, with `cases/transfers/many_gaps_stall_sweep.py`.
 
 **How it showed.** Gaps that filled in two rounds took 110 s of CPU time without traffic. With 2,000 gaps, the tablet did not even fetch those of the first round within 60 s.
 

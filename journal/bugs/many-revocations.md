@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestRevocationsAreAppended`, `cases/many_revocations_stall_new_tablet.py`.
+**Tests.** `TestRevocationsAreAppended`, `cases/credentials/many_revocations_stall_new_tablet.py`.

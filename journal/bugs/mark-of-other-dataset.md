@@ -12,4 +12,4 @@
 
 **Cost.** Such a tablet must be emptied, like one that has merged a block of the discarded dataset.
 
-**Tests.** `TestMarkOfAnotherDatasetProvesNoRollback`, `cases/mark_of_old_dataset_stops_new_relay.py`.
+**Tests.** `TestMarkOfAnotherDatasetProvesNoRollback`, `cases/readiness/mark_of_old_dataset_stops_new_relay.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to two more handshakes per query, until each neighbour has been reached once.
 
-**Tests.** `TestDiscoveryDialsAKnownAddressOncePerAppearance`, `cases/site_halves_never_rejoin.py`, `cases/mdns_skips_known_addresses.py`.
+**Tests.** `TestDiscoveryDialsAKnownAddressOncePerAppearance`, `cases/connections/site_halves_never_rejoin.py`, `cases/connections/mdns_skips_known_addresses.py`.

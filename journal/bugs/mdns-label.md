@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestMDNSLabelIsNoHashOfPublicFields`, `cases/mdns_label_reveals_device_name.py`.
+**Tests.** `TestMDNSLabelIsNoHashOfPublicFields`, `cases/credentials/mdns_label_reveals_device_name.py`.

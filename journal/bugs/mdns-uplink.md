@@ -10,4 +10,4 @@
 
 **Cost.** A node with a relay keeps a multicast socket, lists its interfaces once a second, and shows its fleet's fingerprint to the LAN.
 
-**Tests.** `TestMDNS`, `cases/site_ignores_tablet_with_relay.py`.
+**Tests.** `TestMDNS`, `cases/connections/site_ignores_tablet_with_relay.py`.

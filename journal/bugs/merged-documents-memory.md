@@ -10,4 +10,4 @@
 
 **Cost.** One more comparison per access to a member.
 
-**Tests.** `TestMergeOfManyMembersAllocatesEachOnce`, `cases/merged_documents_exceed_memory.py`.
+**Tests.** `TestMergeOfManyMembersAllocatesEachOnce`, `cases/memory/merged_documents_exceed_memory.py`.

@@ -22,5 +22,5 @@ The mirror then holds the edit, unless its scan had the tombstone, and a scan pr
 
 **Cost.** A mirror's start reads the stored history instead of the state. Mirrors that started with a scan must start again.
 
-**Tests.** `TestDocumentedMirrorKeepsADeletedKeyDeleted`, and `cases/feed_mirror_revives_deleted_order.py` on a complete relay, a pruned relay and a tablet with a snapshot.
+**Tests.** `TestDocumentedMirrorKeepsADeletedKeyDeleted`, and `cases/feeds/feed_mirror_revives_deleted_order.py` on a complete relay, a pruned relay and a tablet with a snapshot.
 `cases/scanned_mirror_revives_deleted_order.py` has the old procedure, and is expected to fail.

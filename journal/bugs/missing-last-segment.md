@@ -14,4 +14,4 @@ of the last 2 s were not counted, until [a later fix](kill-hides-lost-last-write
 
 **Cost.** Two more fsyncs per 2 s while a device writes.
 
-**Tests.** `TestMissingLastSegmentIsReported`, `cases/lost_last_segment_is_not_reported.py`.
+**Tests.** `TestMissingLastSegmentIsReported`, `cases/damage/lost_last_segment_is_not_reported.py`.

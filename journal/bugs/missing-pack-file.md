@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestMissingPackFileIsRestoredFromItsCopy`, `cases/missing_pack_is_never_restored.py`.
+**Tests.** `TestMissingPackFileIsRestoredFromItsCopy`, `cases/readiness/missing_pack_is_never_restored.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** An import whose records have such a field is refused.
 
-**Tests.** `TestUnknownConditionIsRefused`, `cases/misspelled_condition_overwrites_value.py`.
+**Tests.** `TestUnknownConditionIsRefused`, `cases/documents/misspelled_condition_overwrites_value.py`.

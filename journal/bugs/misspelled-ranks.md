@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestMisspelledRanksAreRefused`, `cases/misspelled_ranks_are_ignored.py`.
+**Tests.** `TestMisspelledRanksAreRefused`, `cases/documents/misspelled_ranks_are_ignored.py`.

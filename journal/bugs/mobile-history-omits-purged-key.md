@@ -10,4 +10,4 @@
 
 **Cost.** One search for purges for an unknown key.
 
-**Tests.** `TestHistoryPageHasTheVersionsOfAPurgedKey`, `cases/mobile_history_omits_purged_key.py`.
+**Tests.** `TestHistoryPageHasTheVersionsOfAPurgedKey`, `cases/feeds/mobile_history_omits_purged_key.py`.

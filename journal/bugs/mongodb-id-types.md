@@ -12,4 +12,4 @@
 
 **Cost.** About 30 bytes of the CLI's memory per such document.
 
-**Tests.** `TestImportFormatsDropNoRecord`, `cases/mongodb_import_merges_distinct_ids.py`.
+**Tests.** `TestImportFormatsDropNoRecord`, `cases/imports/mongodb_import_merges_distinct_ids.py`.

@@ -20,6 +20,6 @@ The same change closes a gap in the premise that an offline write has not left i
 
 **Cost.** Up to 64 references in memory. A first version kept 256, which exceeded the limit that the simulator sets for a list. No change to a format or to the fields of a message.
 
-**Tests.** `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/neighbour_with_uplink_blocks_recovery.py`.
+**Tests.** `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/readiness/neighbour_with_uplink_blocks_recovery.py`.
 The row "blocks from a relay" had required this stall, since the tablet had those blocks. Its block is now one that only the neighbour has.
 A first version of that row wiped the far relay, and passed even with the received heads left out, since that wipe also lost an older block.

@@ -12,4 +12,4 @@
 
 **Cost.** The old signatures cannot be checked, so a name counts only if every readable copy has the entry. A node that never received the revocation still keeps the relay.
 
-**Tests.** `TestNewAuthorityDoesNotReviveRelayThatOnlyRevocationFileNames`, `cases/new_ca_revives_recently_revoked_relay.py`.
+**Tests.** `TestNewAuthorityDoesNotReviveRelayThatOnlyRevocationFileNames`, `cases/credentials/new_ca_revives_recently_revoked_relay.py`.

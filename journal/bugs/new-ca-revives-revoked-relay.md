@@ -12,4 +12,4 @@
 
 **Cost.** A scan of the table at each of its saves, and one new setting, which earlier releases ignore.
 
-**Tests.** `TestNewAuthorityDoesNotReviveRevokedRelay`, `cases/new_ca_revives_revoked_relay.py`.
+**Tests.** `TestNewAuthorityDoesNotReviveRevokedRelay`, `cases/credentials/new_ca_revives_revoked_relay.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One member list per 30 s in that state.
 
-**Tests.** `TestTabletLearnsTheNewAddressOfALostRelay`, `cases/tablets_miss_new_relay_address.py`.
+**Tests.** `TestTabletLearnsTheNewAddressOfALostRelay`, `cases/connections/tablets_miss_new_relay_address.py`.

@@ -11,4 +11,4 @@ Two open links cancel its other dials. Counting a handshake until its timeout wa
 
 **Cost.** If many relays accept connections and stay silent, and the round trip exceeds about 270 ms, a round takes longer.
 
-**Tests.** `TestOfflineRoundLimitsItsHandshakesOnASlowLink`, `TestSilentHandshakesDoNotStopAnOfflineRound`, `cases/offline_round_congests_slow_link.py`.
+**Tests.** `TestOfflineRoundLimitsItsHandshakesOnASlowLink`, `TestSilentHandshakesDoNotStopAnOfflineRound`, `cases/connections/offline_round_congests_slow_link.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** With 60 relays, an offline tablet dials for 12 s of each round instead of 1 s.
 
-**Tests.** `TestOfflineRoundDialsEveryRelay`, `cases/offline_rounds_miss_reachable_relay.py`.
+**Tests.** `TestOfflineRoundDialsEveryRelay`, `cases/connections/offline_rounds_miss_reachable_relay.py`.

@@ -24,5 +24,5 @@ A copy leaves no trace in the source, so the next run cannot know that those wri
 
 **Cost.** Two optional fields in `Heads`.
 
-**Tests.** `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/departed_late_neighbour_blocks_recovery.py`, `cases/visiting_tablets_block_wiped_relay.py`.
+**Tests.** `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/readiness/departed_late_neighbour_blocks_recovery.py`, `cases/readiness/visiting_tablets_block_wiped_relay.py`.
 `TestKnownFaultOfflineWritesOfARestartedNeighbourAreAwaited` is an expected failure.

@@ -18,4 +18,4 @@ Two random sequences of operations also stalled on a revoked relay after a chang
 
 **Workaround.** [Revoke the name](../../docs/security.md#a-new-ca) under the new CA.
 
-**Test.** `cases/old_backup_revives_relay_after_new_ca.py`, an expected failure.
+**Test.** `cases/credentials/old_backup_revives_relay_after_new_ca.py`, an expected failure.

@@ -8,4 +8,4 @@
 
 **Not fixed.** With one final block per writer the case still has 1.61 copies. Closing an upload that still has missing blocks was not tried: it can [leave them to a slower relay](slow-relay-ends-fast-upload.md), and a stall is worse than duplicates.
 
-**Test.** `cases/one_more_block_repeats_claimed_upload.py`, an expected failure.
+**Test.** `cases/transfers/one_more_block_repeats_claimed_upload.py`, an expected failure.

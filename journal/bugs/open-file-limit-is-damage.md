@@ -13,4 +13,4 @@ the copy files use the same function.
 
 **Cost.** None.
 
-**Tests.** `TestOpenFileLimitIsNotDamage`, `cases/open_file_limit_discards_history.py`.
+**Tests.** `TestOpenFileLimitIsNotDamage`, `cases/damage/open_file_limit_discards_history.py`.

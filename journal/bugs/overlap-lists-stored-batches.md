@@ -10,4 +10,4 @@
 
 **Cost and limits.** A fork of large batches stays hidden if the first eight live keys of each have all lost to later versions and the samples miss it too. A sender of 4a49122 has no such limit.
 
-**Tests.** `TestOverlapOfABatchIsLimited`, `cases/overlap_lists_stored_batches.py`.
+**Tests.** `TestOverlapOfABatchIsLimited`, `cases/snapshots/overlap_lists_stored_batches.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One new method.
 
-**Tests.** `TestConcurrentBatchesCommitWhole`, `cases/datastore_batch_commits_partly.py`.
+**Tests.** `TestConcurrentBatchesCommitWhole`, `cases/interfaces/datastore_batch_commits_partly.py`.

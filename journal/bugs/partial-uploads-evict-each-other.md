@@ -1,6 +1,6 @@
 # Partial uploads of many tablets evict each other
 
-**Found by** a model tester of sync, with `cases/many_partial_uploads_never_finish.py`.
+**Found by** a model tester of sync, with `cases/transfers/many_partial_uploads_never_finish.py`.
 
 **How it showed.** Ninety tablets each uploaded 500 kB over connections of 60 kB. None finished in 150 s, and their later writes waited too.
 

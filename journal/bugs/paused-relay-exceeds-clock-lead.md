@@ -15,4 +15,4 @@ The count omits the lead of a wrong clock, so that [starves no write](clock-lead
 
 **Cost.** After a stall, the writes of one key beyond 250 commit at 1,000 a second. An HTTP write that this delays behind a newer one can get 503.
 
-**Tests.** `TestStalledPutsBoundTheClockLeadAfterANewerVersion`, which measured a lead of 914 ms without the fix, and `cases/paused_relay_exceeds_clock_lead.py`.
+**Tests.** `TestStalledPutsBoundTheClockLeadAfterANewerVersion`, which measured a lead of 914 ms without the fix, and `cases/clocks/paused_relay_exceeds_clock_lead.py`.

@@ -19,4 +19,4 @@ and so can over 500 writes that a stall has held, if they commit after a newer v
 
 **Cost.** Beyond 100 writes of one key in progress, each becomes visible 1 ms later. Beyond about 1,100, an HTTP write can get 503 if a patch, a conditional write or another node changes the key meanwhile.
 
-**Tests.** `TestConcurrentPutsOfOneKeyBoundItsClockLead`, `TestRaceGuardDatesAQueuedPutByItsStart`, `TestReleasedReservationsDelayNoWrite`, `cases/peer_inherits_clock_lead.py`.
+**Tests.** `TestConcurrentPutsOfOneKeyBoundItsClockLead`, `TestRaceGuardDatesAQueuedPutByItsStart`, `TestReleasedReservationsDelayNoWrite`, `cases/clocks/peer_inherits_clock_lead.py`.

@@ -13,4 +13,4 @@ so the next `Counts` message omitted it. That message replaced all counts, which
 
 **Cost.** At most one count per outbox entry and session.
 
-**Tests.** `TestPendingWithdrawalRepeatsNoCountRequests`, `cases/pending_withdrawal_repeats_count_requests.py`.
+**Tests.** `TestPendingWithdrawalRepeatsNoCountRequests`, `cases/confirmations/pending_withdrawal_repeats_count_requests.py`.

@@ -13,4 +13,4 @@ A first test repeated the race on 300 connections and passed without the fix, so
 
 **Cost.** None.
 
-**Tests.** `TestPipelinedRequestsDoNotCountAsHeaderFields`, `cases/pipelined_requests_are_cancelled.py`.
+**Tests.** `TestPipelinedRequestsDoNotCountAsHeaderFields`, `cases/abandoned_writes/pipelined_requests_are_cancelled.py`.

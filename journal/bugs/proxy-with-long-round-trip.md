@@ -13,4 +13,4 @@ Allowing 160 s to every silent socket would undo the earlier fix.
 
 **Cost.** Such a tablet loses one attempt. A silent client that comes back keeps its socket for 160 s, as it could already by sending a ClientHello; the relay cannot tell it from a proxy.
 
-**Tests.** `TestRetryMayDelayItsFirstMessage`, `cases/proxy_with_long_queue_never_connects.py`.
+**Tests.** `TestRetryMayDelayItsFirstMessage`, `cases/connections/proxy_with_long_queue_never_connects.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One repeated step for each such prune.
 
-**Tests.** `TestFeedWithGapsContinuesAfterAPruneDuringItsRead`, `cases/prune_expires_feed_with_gaps.py`.
+**Tests.** `TestFeedWithGapsContinuesAfterAPruneDuringItsRead`, `cases/feeds/prune_expires_feed_with_gaps.py`.

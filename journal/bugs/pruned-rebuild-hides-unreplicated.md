@@ -12,4 +12,4 @@
 
 **Cost.** A destroyed write counts until the node reports it as lost.
 
-**Tests.** `TestUnmergedWriteIsUnconfirmedAfterAPrunedRebuild`, `cases/pruned_rebuild_hides_unreplicated.py`.
+**Tests.** `TestUnmergedWriteIsUnconfirmedAfterAPrunedRebuild`, `cases/confirmations/pruned_rebuild_hides_unreplicated.py`.

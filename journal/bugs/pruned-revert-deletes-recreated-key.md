@@ -12,4 +12,4 @@
 
 **Cost.** With purges, a pruned node that stores no earlier block of the author reports `pruned` for the keys that the author has created.
 
-**Tests.** `TestRevertSkipsAKeyWhoseSelectedDeleteMayBePurgedAndPruned`, `cases/pruned_revert_deletes_recreated_key.py`.
+**Tests.** `TestRevertSkipsAKeyWhoseSelectedDeleteMayBePurgedAndPruned`, `cases/reverts/pruned_revert_deletes_recreated_key.py`.

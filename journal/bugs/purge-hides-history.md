@@ -14,4 +14,4 @@
 
 **Cost.** Only with purges: the first history or revert after a start reads the keys of the whole log, and each history reads one block per round of purges. The index holds two keys per purge block.
 
-**Tests.** `TestRevertAndHistoryReadBehindAPurge`, `cases/purge_prevents_revert_of_deletes.py`.
+**Tests.** `TestRevertAndHistoryReadBehindAPurge`, `cases/reverts/purge_prevents_revert_of_deletes.py`.

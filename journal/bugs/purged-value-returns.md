@@ -14,7 +14,7 @@
 | Restore no version of a key that has none, if a purge follows its block | Built. The inexact node keeps the key deleted. But the same node cannot tell this from a write that a hidden fork has dropped and no delete has seen, whose last copy is then lost: `TestRestorationKeepsAnUnseenWriteOfAPurgedKey` fails. Both nodes have the block, a context that covers it, and no version or marker of the key. |
 | A tablet reissues nothing until it knows a relay | Built. The reissue no longer revives the value. But a fleet without relays looks the same to that tablet, which then never shows its acknowledged writes: `TestReissueIsALossOnlyIfTheRelaysLackTheParent` and `TestFormat1WriteBelowAMergedWriteIsNotReissued` fail. |
 | Delay a purge until every device has merged the tombstone | Not built. The purger cannot know a fork before it is detected, nor a device that has met no relay, and any node that stores the write can restore it. One absent tablet would also stop all purges. |
-| The tablet deletes its reissue once it learns that the original was merged and is not live | Built in bb76902, and undone. The value still showed until that delete arrived. A model tester of the change then lost data with it: the automatic delete repeated a faulty delete that an operator had reverted, and a later revert took it for an edit (`cases/automatic_delete_undoes_revert.py`). Telling it from a user's delete, or naming the original in the reissue, needs a new block format. |
+| The tablet deletes its reissue once it learns that the original was merged and is not live | Built in bb76902, and undone. The value still showed until that delete arrived. A model tester of the change then lost data with it: the automatic delete repeated a faulty delete that an operator had reverted, and a later revert took it for an edit (`cases/reverts/automatic_delete_undoes_revert.py`). Telling it from a user's delete, or naming the original in the reissue, needs a new block format. |
 | The tablet retracts its reissue with a purge, which a revert would not take for a delete | Not built. The value would still show until the purge arrives. The feed, watches and reverts of all releases take a purge for the end of a tombstone, so a mirror may keep the value. |
 | Skip a reissue or a restoration that is below the [time limit of the purges](collected-purge-hides-later-fork.md) | Not built. The limit proves only that a later version is not purged. An earlier one may be an unseen write, as in `TestRestorationKeepsAnUnseenWriteOfAPurgedKey`, and the reissuing tablet has met no node with the purge. |
 | Restore no version of the block at which the writer's count ends, since the context has its hash | Built, and withdrawn. Both the expected failure and `TestRestorationKeepsAnUnseenWriteOfAPurgedKey` are then right, but only because the former's writer has one block. The rule says nothing about any earlier block. |

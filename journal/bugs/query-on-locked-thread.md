@@ -12,4 +12,4 @@
 
 **Cost.** Two channel operations per record.
 
-**Tests.** `TestQueryOnLockedThread`, `cases/datastore_query_crashes_on_locked_thread.py`.
+**Tests.** `TestQueryOnLockedThread`, `cases/interfaces/datastore_query_crashes_on_locked_thread.py`.

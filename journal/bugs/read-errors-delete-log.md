@@ -19,4 +19,4 @@ for ever. Orphan files were removed in the same way, and are now kept too. This 
 **Cost.** A start or rebuild with a real bad sector takes 10 s longer. Its file stays on the disk, outside retention and erasure.
 
 **Tests.** `TestRebuildResumesAfterAReadOutage`, `TestStartRetriesFailedReads`, `TestSalvageKeepsAnUnreadableFileUntilItIsReadable`,
-`cases/transient_read_errors_delete_log.py`.
+`cases/damage/transient_read_errors_delete_log.py`.

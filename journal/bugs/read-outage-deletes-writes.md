@@ -21,4 +21,4 @@ setting `reissued`, which hid the local orphans that it added.
 that for an outage and repairs nothing. On macOS and Windows the probe may still hit the cache. A late reissue is a conflict if a peer has written the key since.
 
 **Tests.** `TestReadOutageIsDetectedWithACachedFormatFile`, `TestLateSalvageReissuesWritesThatWereReportedAsLost`, `TestLateSalvageRepeatsNoReissuedWrite`,
-`TestWritesInUnreadableOrphanFilesAreReissuedLater`, `TestLateSalvageAfterAReissueKeepsItsOrphansVisible`, `cases/read_outage_deletes_intact_writes.py`.
+`TestWritesInUnreadableOrphanFilesAreReissuedLater`, `TestLateSalvageAfterAReissueKeepsItsOrphansVisible`, `cases/damage/read_outage_deletes_intact_writes.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** That of the probe.
 
-**Tests.** `TestReadOutageIsDetectedWithACachedFormatFile`, `cases/read_outage_discards_relay_history.py`.
+**Tests.** `TestReadOutageIsDetectedWithACachedFormatFile`, `cases/damage/read_outage_discards_relay_history.py`.

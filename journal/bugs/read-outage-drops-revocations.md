@@ -10,4 +10,4 @@
 
 **Cost.** A tablet does not start during such an outage. A renamed file stays until the operator deletes it.
 
-**Tests.** `TestRevocationsSurviveReadErrorsInBothCopies`, `cases/read_outage_drops_revocations.py`.
+**Tests.** `TestRevocationsSurviveReadErrorsInBothCopies`, `cases/credentials/read_outage_drops_revocations.py`.

@@ -13,4 +13,4 @@ an unreadable `OUTBOX` together with an unreadable log file is reported as a los
 **Cost.** That report may be a false alarm, if the unreadable part held no unreplicated write.
 
 **Tests.** `TestLateSalvageReissuesWritesThatWereReportedAsLost`, `TestUnreadableLogAndOutboxAreReportedAtAStart`,
-`cases/read_outage_hides_unreplicated_writes.py`.
+`cases/confirmations/read_outage_hides_unreplicated_writes.py`.

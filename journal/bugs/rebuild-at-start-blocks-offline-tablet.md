@@ -15,4 +15,4 @@ The node stays ready if the rebuild reaches that end, the watermark and the head
 
 **Cost.** One replay before a rebuild at the start, and one byte in `FLEET`.
 
-**Tests.** `TestStartWithoutAnIndexIsReadyOnlyWithTheWholeLogOfAReadyNode`, `TestStartRebuildsAnIndexWhoseSettingsAreDamaged`, `cases/startup_rebuild_blocks_offline_tablet.py`.
+**Tests.** `TestStartWithoutAnIndexIsReadyOnlyWithTheWholeLogOfAReadyNode`, `TestStartRebuildsAnIndexWhoseSettingsAreDamaged`, `cases/damage/startup_rebuild_blocks_offline_tablet.py`.

@@ -17,4 +17,4 @@ Replaying the mutations of the log: pruning removes them, and the salvage would 
 **Cost.** A rebuild reads all staged packs once, and writes the own blocks three times. Own staged blocks become kept ones, which a peer sends again.
 A crash during the restoration can store a pack twice, which `kept_blocks` counts twice.
 
-**Tests.** `cases/rebuild_discards_kept_blocks.py`, `TestRebuildKeepsOwnStagedAndKeptBlocks`.
+**Tests.** `cases/damage/rebuild_discards_kept_blocks.py`, `TestRebuildKeepsOwnStagedAndKeptBlocks`.

@@ -22,4 +22,4 @@ The count is above 0 in each case. Pruned writes of the first two releases have 
 
 **Cost.** A new optional file of about 12 bytes per run with writes. Each change of the outbox's writers reads it and the evicted entries, and each eviction rewrites it.
 
-**Tests.** `cases/withdrawal_omits_pruned_runs_after_rebuild.py`, `TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild`. `TestKnownFaultWithdrawalOmitsPrunedWritesWithoutTheEvictedFile` shows the limit.
+**Tests.** `cases/confirmations/withdrawal_omits_pruned_runs_after_rebuild.py`, `TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild`. `TestKnownFaultWithdrawalOmitsPrunedWritesWithoutTheEvictedFile` shows the limit.

@@ -17,6 +17,6 @@ That waited for ever if the damage blocked the upload. Detecting a failed fetch 
 
 **Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space.
 A link that takes over 20 s for one pack looks like a blocked upload, so the estimate can still strand the end of a backlog there. A model tester saw that in one of five runs at 1.5 kB/s, for 120 of 1,262 writes. An unpruned node with an intact log rebuilds at once, as before.
-An index that does not open is rebuilt at the start, whatever the space. The tester stranded the same backlog that way, and it stays a known issue: `cases/unopened_index_strands_offline_backlog.py`, which failed in 8 of 8 runs.
+An index that does not open is rebuilt at the start, whatever the space. The tester stranded the same backlog that way, and it stays a known issue: `cases/damage/unopened_index_strands_offline_backlog.py`, which failed in 8 of 8 runs.
 
-**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`, `cases/rebuild_strands_offline_backlog.py`, `cases/rebuild_strands_end_of_backlog.py`, `cases/rebuild_waits_for_blocked_upload.py`, `cases/failing_snapshot_prevents_rebuild.py`.
+**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/full_disks/running_rebuild_fills_low_disk.py`, `cases/damage/rebuild_strands_offline_backlog.py`, `cases/damage/rebuild_strands_end_of_backlog.py`, `cases/damage/rebuild_waits_for_blocked_upload.py`, `cases/damage/failing_snapshot_prevents_rebuild.py`.

@@ -13,4 +13,4 @@ A file that is moved to `orphans/` is now not merged at all unless the free spac
 
 **Cost.** Such a node is `recovering` until it has space or a peer.
 
-**Tests.** `TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk`, `cases/damaged_index_on_full_ext4_prevents_start.py`.
+**Tests.** `TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk`, `cases/full_disks/damaged_index_on_full_ext4_prevents_start.py`.

@@ -13,4 +13,4 @@ a checkpoint has repacked the next segment and kept this one, or if that header 
 
 **Cost.** None.
 
-**Tests.** `TestRebuildDoesNotReviveAWriteWhoseFsyncFailed`, `cases/rebuild_revives_failed_writes.py`.
+**Tests.** `TestRebuildDoesNotReviveAWriteWhoseFsyncFailed`, `cases/damage/rebuild_revives_failed_writes.py`.

@@ -22,4 +22,4 @@
 **Cost.** A rebuild waits for space where it used to discard the blocks, and a start fails if their copy does not fit. A running node reads its staged packs once more for each check, and a start without an index reads the log once more.
 Each start and each change of the kept blocks rewrites the second copy. Damage that hides a drop can bring its blocks back.
 
-**Tests.** `cases/full_disk_rebuild_discards_staged_blocks.py`, and those in `internal/store/stagedcopy_test.go`.
+**Tests.** `cases/full_disks/full_disk_rebuild_discards_staged_blocks.py`, and those in `internal/store/stagedcopy_test.go`.

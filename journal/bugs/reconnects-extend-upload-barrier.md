@@ -10,4 +10,4 @@
 
 **Cost.** A node keeps up to 16 announcements of 4 heads for each interrupted upload, instead of one.
 
-**Tests.** `TestReconnectsAddNoLaterWritesToAnAwaitedUpload`, `cases/reconnects_extend_upload_barrier.py`.
+**Tests.** `TestReconnectsAddNoLaterWritesToAnAwaitedUpload`, `cases/readiness/reconnects_extend_upload_barrier.py`.

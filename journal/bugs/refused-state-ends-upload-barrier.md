@@ -16,4 +16,4 @@ Refusals by different peers for the same block count together. So did refusals t
 
 **Cost.** A replaced disk waits 30 s for a block that is lost for good, instead of 15 s.
 
-**Tests.** `TestReplacedDiskWaitsForAHolderThatRefusesItsStateOnce`, `TestPersistentRefusalsEndAnUploadAcrossReconnects`, `cases/refused_state_ends_upload_barrier.py`.
+**Tests.** `TestReplacedDiskWaitsForAHolderThatRefusesItsStateOnce`, `TestPersistentRefusalsEndAnUploadAcrossReconnects`, `cases/readiness/refused_state_ends_upload_barrier.py`.

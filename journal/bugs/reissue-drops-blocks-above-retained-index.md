@@ -13,4 +13,4 @@ A kept write can be below a reissued one, and its import would hide that. So the
 
 **Cost.** The blocks keep their space until they merge or are dropped. The export makes one lookup for each staged write, and omits a staged edit that has lost to a live one.
 
-**Tests.** `TestReissueKeepsRemoteBlocksAboveARetainedIndex`, `cases/reissue_drops_values_above_retained_index.py`.
+**Tests.** `TestReissueKeepsRemoteBlocksAboveARetainedIndex`, `cases/damage/reissue_drops_values_above_retained_index.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** One more writer after such a reissue.
 
-**Tests.** `TestRevertUndoesANewWriteAfterAReissue`, `cases/reissue_makes_later_revert_ambiguous.py`.
+**Tests.** `TestRevertUndoesANewWriteAfterAReissue`, `cases/reverts/reissue_makes_later_revert_ambiguous.py`.

@@ -1,6 +1,6 @@
 # A relay receives its staged branch again
 
-**Found by** a model tester of fleets, with `cases/filled_gap_resends_staged_branch.py`.
+**Found by** a model tester of fleets, with `cases/transfers/filled_gap_resends_staged_branch.py`.
 
 **How it showed.** When the gap below 150,000 staged blocks was filled, relays that had staged them received up to a third again.
 

@@ -1,6 +1,6 @@
 # A relay's restart repeats partial uploads
 
-**Found by** a model tester of the transfer protocol, with `cases/relay_restart_repeats_partial_uploads.py`.
+**Found by** a model tester of the transfer protocol, with `cases/transfers/relay_restart_repeats_partial_uploads.py`.
 
 **How it showed.** Twenty tablets had each uploaded 80% of 1 MB when their relay restarted. They sent 1.66 times the bytes.
 

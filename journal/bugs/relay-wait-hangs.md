@@ -15,4 +15,4 @@ A connected relay, or a tablet of a sole relay, is asked about each block that t
 **Limit.** A tablet of an earlier release forwards only upstream, so a root relay's wait through it still needs its timeout.
 
 **Tests.** `TestRelayWaitCrossesTabletsInBothDirections`, `TestRelayWaitEndsWithoutPendingOutboxEntry`, `TestRelayWaitEndsWhenSnapshotCarriesWrite`,
-`cases/relay_wait_hangs_after_snapshot.py`, `cases/relay_wait_hangs_across_tablet.py`, `cases/rebuild_leaves_relay_wait_open.py`.
+`cases/confirmations/relay_wait_hangs_after_snapshot.py`, `cases/confirmations/relay_wait_hangs_across_tablet.py`, `cases/confirmations/rebuild_leaves_relay_wait_open.py`.

@@ -17,5 +17,5 @@ which costs every tablet bytes that only a sole relay needs.
 
 **A wrong lead.** A sole relay cannot confirm a write by pruning it: no kind of pruning passes the first unreplicated write. One with 100,000 such writes and a budget of 1 MiB pruned nothing.
 
-**Tests.** `TestRelayDoesNotAnswerItsOwnQuery`, `TestTabletNamesOtherRelayBeforeItConfirmsWrite`, `cases/relay_confirms_its_own_write.py`,
-`cases/forced_relay_confirms_without_relay.py`, `cases/relay_wait_ignores_relay_behind_tablet.py`.
+**Tests.** `TestRelayDoesNotAnswerItsOwnQuery`, `TestTabletNamesOtherRelayBeforeItConfirmsWrite`, `cases/confirmations/relay_confirms_its_own_write.py`,
+`cases/confirmations/forced_relay_confirms_without_relay.py`, `cases/confirmations/relay_wait_ignores_relay_behind_tablet.py`.

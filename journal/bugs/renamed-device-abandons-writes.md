@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestRenamedDeviceReissuesItsWrites`, `cases/renamed_device_abandons_own_writes.py`.
+**Tests.** `TestRenamedDeviceReissuesItsWrites`, `cases/damage/renamed_device_abandons_own_writes.py`.

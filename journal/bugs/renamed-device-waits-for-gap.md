@@ -12,4 +12,4 @@
 
 **Cost.** One byte in `FLEET`.
 
-**Tests.** `TestRenamedDeviceServesBesideAnUnreachableBlock`, `cases/renamed_device_waits_for_unreachable_block.py`.
+**Tests.** `TestRenamedDeviceServesBesideAnUnreachableBlock`, `cases/damage/renamed_device_waits_for_unreachable_block.py`.

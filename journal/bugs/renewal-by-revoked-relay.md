@@ -10,4 +10,4 @@
 
 **Cost.** About 100 bytes with such a renewal.
 
-**Tests.** `TestRenewalReplacesThatOfRevokedRelay`, `cases/renewal_by_revoked_relay_blocks_later_renewals.py`.
+**Tests.** `TestRenewalReplacesThatOfRevokedRelay`, `cases/credentials/renewal_by_revoked_relay_blocks_later_renewals.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A tablet with a read-only credentials file logs a warning at each start and stop.
 
-**Tests.** `TestRenewalIsSavedAfterDiskFailure`, `cases/renewal_on_full_disk_is_forgotten.py`.
+**Tests.** `TestRenewalIsSavedAfterDiskFailure`, `cases/credentials/renewal_on_full_disk_is_forgotten.py`.

@@ -16,4 +16,4 @@ Those blocks now set the flag too.
 
 **Cost.** With purges, one listing of the prefix for a feed that passes stored blocks before a hole, also if none of them was in fact repeated.
 
-**Tests.** `TestRepeatedBlocksDoNotRevivePurgedKeysInAMirror`, `TestBlocksOfAPartlyFilledHoleMayBeCovered`, `cases/repeated_feed_blocks_revive_purged_keys.py`, `cases/partial_fill_feeds_purge_before_put.py`.
+**Tests.** `TestRepeatedBlocksDoNotRevivePurgedKeysInAMirror`, `TestBlocksOfAPartlyFilledHoleMayBeCovered`, `cases/feeds/repeated_feed_blocks_revive_purged_keys.py`, `cases/feeds/partial_fill_feeds_purge_before_put.py`.

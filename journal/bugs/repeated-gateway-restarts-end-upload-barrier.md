@@ -25,4 +25,4 @@ A gateway that restarts with unfinished uploads in every round delays a recovery
 A model tester killed a gateway with a backlog every 10 s, and a wiped tablet was still `joining` after 155 s; release ca10ffe was ready after 32 s. A limit on those rounds would turn that stall into a wrong answer, so there is none.
 `TestKnownFaultRestartBeforeAGatewayAnnouncesAnUpload`, `TestKnownFaultFifthGatewayRestartBehindAnEarlierRelease` and `TestKnownFaultGatewayInARestartLoopBlocksARecovery` show the three.
 
-**Tests.** `TestReplacedDiskWaitsForAnUploadAcrossEveryGatewayRestart`, `TestReplacedDiskWaitsAcrossRestartsOfASecondHopGateway`, `TestRestartsOfAGatewayWithoutUploadsDoNotBlockARecovery`, `cases/fifth_gateway_restart_ends_upload_barrier.py`.
+**Tests.** `TestReplacedDiskWaitsForAnUploadAcrossEveryGatewayRestart`, `TestReplacedDiskWaitsAcrossRestartsOfASecondHopGateway`, `TestRestartsOfAGatewayWithoutUploadsDoNotBlockARecovery`, `cases/readiness/fifth_gateway_restart_ends_upload_barrier.py`.

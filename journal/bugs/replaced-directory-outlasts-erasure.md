@@ -11,4 +11,4 @@
 **Cost.** Seven lookups for each erasure.
 
 **Tests.** `TestErasureRemovesOrReportsAReplacedDirectory`. The tester's script needs a pruned node that replaces its index, which [no longer happens](replaced-index-is-removed.md) without an operator.
-`cases/replaced_directory_outlasts_erasure.py` is that script with the operator's step.
+`cases/erasure/replaced_directory_outlasts_erasure.py` is that script with the operator's step.

@@ -21,4 +21,4 @@ The origin repeats the cutoff of the first answer, so the device keeps no state 
 **Cost.** A replaced disk waits for the slowest upload that is in progress in the fleet, and up to 15 s for a tablet that has just left with unsent writes. One optional field in two messages.
 In `audit-random-disks`, one run each on 4 cores of a shared machine, a replaced disk was ready after 6.8 s at the median and 45 s at most, against 2.8 s and 20 s with commit 10de175.
 
-**Tests.** `TestReplacedDiskWaitsForAnUploadToARelay`, `TestUploadDelaysNoNewDeviceAndEndsWithItsTablet`, `cases/replaced_relay_ignores_uploading_tablet.py`, `cases/wiped_tablet_ignores_uploading_neighbour.py`.
+**Tests.** `TestReplacedDiskWaitsForAnUploadToARelay`, `TestUploadDelaysNoNewDeviceAndEndsWithItsTablet`, `cases/readiness/replaced_relay_ignores_uploading_tablet.py`, `cases/readiness/wiped_tablet_ignores_uploading_neighbour.py`.

@@ -13,4 +13,4 @@ In a second script, one bad inode of `network/peers.json` kept a relay from star
 
 **Cost.** A pruned tablet with a bad sector in those entries needs an operator before it uploads its unsent writes.
 
-**Tests.** `TestUnreadableIndexOfAPrunedStoreIsKept`, `TestUnreadableInodeDoesNotRefuseARetainedDirectory`, `cases/intact_replaced_index_is_removed.py`, `cases/bad_address_inode_stops_relay.py`.
+**Tests.** `TestUnreadableIndexOfAPrunedStoreIsKept`, `TestUnreadableInodeDoesNotRefuseARetainedDirectory`, `cases/damage/intact_replaced_index_is_removed.py`, `cases/damage/bad_address_inode_stops_relay.py`.

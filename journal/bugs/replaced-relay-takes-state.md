@@ -4,7 +4,7 @@
 With small blocks, one TCP reset had the same effect.
 
 **Cause.** `mayDeliver` waited for a peer that lacked the tablet's head only if it was over 4,096 blocks ahead, and only while it was connected.
-Probes and the filling of holes, which came later, already made `cases/replaced_relay_loses_history.py` pass. But a relay with a retention fills no hole,
+Probes and the filling of holes, which came later, already made `cases/readiness/replaced_relay_loses_history.py` pass. But a relay with a retention fills no hole,
 and every needless hole ends the relay's watches and makes its tablets take state.
 
 **Fix.** Between relays, `hasBacklog` compares heads and no count: the receiver waits until it has merged what the other relay had announced at the end of the grace period.

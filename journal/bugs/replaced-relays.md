@@ -12,4 +12,4 @@ has reported on it, since the hello comes first. The existing rule for bridges t
 **Cost.** One more handshake for each replaced relay. While that relay is down, its former tablets dial it twice a minute, for up to 7 days or until they restart.
 The lost relays are not saved: a retired relay would be dialled for ever by tablets that restart more often than weekly.
 
-**Tests.** `TestTabletRedialsAReplacedRelay`, `TestUploadOnlyTabletDoesNotRedialAReplacedRelay`, `cases/split_fleet_never_redials_lost_relays.py`.
+**Tests.** `TestTabletRedialsAReplacedRelay`, `TestUploadOnlyTabletDoesNotRedialAReplacedRelay`, `cases/connections/split_fleet_never_redials_lost_relays.py`.

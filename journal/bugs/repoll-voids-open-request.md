@@ -10,4 +10,4 @@
 
 **Cost.** One more request per unanswered contact and repoll.
 
-**Test.** `TestRepollRepeatsTheOpenRequestToATablet`. A model tester of the upload barrier found it on real processes too: `cases/repoll_drops_answer_of_neighbour.py`.
+**Test.** `TestRepollRepeatsTheOpenRequestToATablet`. A model tester of the upload barrier found it on real processes too: `cases/readiness/repoll_drops_answer_of_neighbour.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A request past those limits gets 400.
 
-**Tests.** `TestRequestWithManyFieldsIsRefused`, `cases/request_headers_exceed_memory.py`.
+**Tests.** `TestRequestWithManyFieldsIsRefused`, `cases/memory/request_headers_exceed_memory.py`.

@@ -13,4 +13,4 @@ failure.
 
 **Cost.** One more fsync per start. After a crash, a start fails while that overwrite fails, as on a full copy-on-write file system.
 
-**Tests.** `TestStartRewritesTheRecordsOfAFailedFsync`, `cases/restart_replays_failed_fsync.py`.
+**Tests.** `TestStartRewritesTheRecordsOfAFailedFsync`, `cases/damage/restart_replays_failed_fsync.py`.

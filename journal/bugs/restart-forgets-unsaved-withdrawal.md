@@ -1,6 +1,6 @@
 # A restart forgot a withdrawal that the disk had refused
 
-**Found** as a limit of the fix for `cases/full_disk_hides_withdrawn_confirmation.py`, a model tester's case.
+**Found** as a limit of the fix for `cases/full_disks/full_disk_hides_withdrawn_confirmation.py`, a model tester's case.
 
 **Symptom.** A tablet with a full copy-on-write file system learned that its relay was wiped, and restarted. Its only copy of 20 writes then counted as replicated, and could be pruned.
 

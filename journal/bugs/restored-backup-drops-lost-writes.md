@@ -16,4 +16,4 @@
 
 **Cost.** A loss that was acknowledged after the backup must be acknowledged again after the restore.
 
-**Tests.** `TestBackupCarriesALossOnlyToItsOwnDevice`, `cases/restored_backup_drops_lost_writes.py`.
+**Tests.** `TestBackupCarriesALossOnlyToItsOwnDevice`, `cases/backups/restored_backup_drops_lost_writes.py`.

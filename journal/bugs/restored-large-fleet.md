@@ -12,4 +12,4 @@
 
 **Cost.** One new message, which earlier releases never receive. If every device of a fleet is below its mark, the number of answers is the square of its size. That was not measured above 35 nodes.
 
-**Tests.** `TestDeviceBelowItsMarkPollsEveryTabletOfALargeFleet`, `cases/restored_fleet_stays_recovering.py`.
+**Tests.** `TestDeviceBelowItsMarkPollsEveryTabletOfALargeFleet`, `cases/readiness/restored_fleet_stays_recovering.py`.

@@ -2,7 +2,7 @@
 
 It repeated a transfer, and lost no data.
 
-**Found by** a model tester of [an earlier fix](restart-discards-download.md), with `cases/restored_sender_discards_download.py`. That fix had extended the fault from cuts to restarts.
+**Found by** a model tester of [an earlier fix](restart-discards-download.md), with `cases/readiness/restored_sender_discards_download.py`. That fix had extended the fault from cuts to restarts.
 
 **How it showed.** A tablet had saved 3 MB of a 5 MB snapshot when its sender was restored from an old backup. It installed that old state, and then received 4.9 MB from another relay.
 

@@ -1,7 +1,7 @@
 # A stalled sender resumes, and repeats a large block
 
-**Found by** a model tester of the transfer protocol, as a lead. Its `cases/large_block_arrives_twice_on_slow_link.py` passed all 18 runs without the fix, since the bytes of an incomplete frame count as progress.
-`cases/stall_in_first_fragment_doubles_large_block.py` has a real stall at the same point.
+**Found by** a model tester of the transfer protocol, as a lead. Its `cases/transfers/large_block_arrives_twice_on_slow_link.py` passed all 18 runs without the fix, since the bytes of an incomplete frame count as progress.
+`cases/transfers/stall_in_first_fragment_doubles_large_block.py` has a real stall at the same point.
 
 **How it showed.** A tablet received 2.01 copies of a 1 MB value. In a Go test, so did a relay from two tablets.
 

@@ -11,4 +11,4 @@ Purge markers cannot decide that, since they are collected, and a listing voids 
 
 **Cost.** With such a hole, the last copy of a value that nobody has deleted is omitted too (`TestKnownFaultUnmergedRetainedVersionCountsAsPurged`).
 
-**Tests.** `TestRetainedVersionWithoutADotMayBePurgedOnlyIfItMayBeMerged`, `cases/retained_export_revives_purged_key.py`.
+**Tests.** `TestRetainedVersionWithoutADotMayBePurgedOnlyIfItMayBeMerged`, `cases/damage/retained_export_revives_purged_key.py`.

@@ -30,4 +30,4 @@ An unpruned node rewrites each log file before it removes it, and the removed in
 **A related report.** A relay that has filled its holes also refuses to start with a damaged index. That is intended: filled blocks are values of the index, so its log is not whole.
 
 **Tests.** `TestPrunedStoreRebuildsOnADiskWithoutAFreeByte`, `TestMovedSegmentKeepsALocalWriteWithOneDamagedInstance`, `TestPowerLossDuringARebuildOnAFullDiskLosesNoOrphan`,
-`TestRebuildOnAFullDiskLeavesItsSpaceToTheCatchUp`, `cases/retained_index_prevents_start.py`, `cases/damaged_index_on_full_disk_prevents_start.py`.
+`TestRebuildOnAFullDiskLeavesItsSpaceToTheCatchUp`, `cases/damage/retained_index_prevents_start.py`, `cases/full_disks/damaged_index_on_full_disk_prevents_start.py`.

@@ -19,4 +19,4 @@ An intact edit that is below another version of its key is not exported, althoug
 
 **Cost.** While a discarded index exists, the export reads all of its state, and holds a hash and a version for each staged key.
 
-**Tests.** `TestStagedWritesRescueTheValuesOfARetainedIndex`, `TestIntactValuesOfARetainedIndexAreListedUntilTheyAreMerged`, `cases/retained_index_values_are_not_exported.py`.
+**Tests.** `TestStagedWritesRescueTheValuesOfARetainedIndex`, `TestIntactValuesOfARetainedIndexAreListedUntilTheyAreMerged`, `cases/damage/retained_index_values_are_not_exported.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestRevertKeepsEarlierWriteOverAFutureVersion`, `cases/revert_undoes_writes_before_since.py`.
+**Tests.** `TestRevertKeepsEarlierWriteOverAFutureVersion`, `cases/reverts/revert_undoes_writes_before_since.py`.

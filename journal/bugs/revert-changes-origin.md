@@ -12,4 +12,4 @@
 
 **Cost.** `Get` of such a key shows `_dagkv`, as it did before the revert.
 
-**Tests.** `TestRevertOfAPatchKeepsTheOrigin`, `cases/revert_changes_document_origin.py`.
+**Tests.** `TestRevertOfAPatchKeepsTheOrigin`, `cases/reverts/revert_changes_document_origin.py`.

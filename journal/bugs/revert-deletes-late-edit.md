@@ -12,4 +12,4 @@
 
 **Cost.** One block read per version between a purged tombstone and the restored one. A node with incomplete history skips more keys.
 
-**Tests.** `TestRevertRestoresAnEditThatAPurgedDeleteHadNotSeen`, `TestRevertSkipsAKeyWhoseWinnerIsPruned`, `cases/revert_deletes_late_edit_after_purge.py`.
+**Tests.** `TestRevertRestoresAnEditThatAPurgedDeleteHadNotSeen`, `TestRevertSkipsAKeyWhoseWinnerIsPruned`, `cases/reverts/revert_deletes_late_edit_after_purge.py`.

@@ -25,4 +25,4 @@ Each block after the first purge of a listed key costs a lookup of its parents' 
 
 **Tests.** `TestRevertIsIndependentOfPurges` makes the same random writes in two fleets, with a faulty clock that is slow, correct or fast, and compares a node without purges, one with purges, and a pruned one.
 It failed for 10 of 12 seeds before the fix, and passed for 240 seeds of 300 keys after it; it keeps 6. Its pruned node has no hole in the middle of the log.
-`cases/pruned_revert_restores_older_offline_edit.py`, `cases/revert_skips_purged_delete_with_newer_offline_edit.py`.
+`cases/reverts/pruned_revert_restores_older_offline_edit.py`, `cases/reverts/revert_skips_purged_delete_with_newer_offline_edit.py`.

@@ -16,4 +16,4 @@ see [bug-history-ends-without-truncated.md](history-ends-without-truncated.md).
 
 **Cost.** A revert that overlaps the end of a fill must be run once more.
 
-**Tests.** `TestRevertReportsAHoleThatIsFilledDuringIt`, `cases/revert_during_fill_omits_keys.py`.
+**Tests.** `TestRevertReportsAHoleThatIsFilledDuringIt`, `cases/reverts/revert_during_fill_omits_keys.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** With purges, a pruned node that stores no block of the author from before `--since` also fails a revert that had nothing to undo.
 
-**Tests.** `TestRevertFailsIfAPurgedDeleteMayBePruned`, `cases/pruned_revert_omits_purged_deletes.py`.
+**Tests.** `TestRevertFailsIfAPurgedDeleteMayBePruned`, `cases/reverts/pruned_revert_omits_purged_deletes.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** That of [the same change for batches](small-clock-error-spreads.md).
 
-**Tests.** `TestRevertKeepsFrequentWritesBeforeSince`, `cases/frequent_writes_extend_revert.py`, `cases/small_clock_error_extends_revert.py`.
+**Tests.** `TestRevertKeepsFrequentWritesBeforeSince`, `cases/reverts/frequent_writes_extend_revert.py`, `cases/reverts/small_clock_error_extends_revert.py`.

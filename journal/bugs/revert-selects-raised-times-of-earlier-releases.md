@@ -18,4 +18,4 @@ if it is of format 2 and at least 60 s after `--since`, or if an earlier block o
 
 **Cost.** No block records its release. So a write of this release is skipped too if it is its process's first after `--since`, within 60 s of it, and exactly 1 ms after a version that it supersedes.
 
-**Tests.** `TestRevertSkipsAWriteWhoseTimeMayBeRaised`, `cases/upgraded_revert_undoes_writes_before_since.py`.
+**Tests.** `TestRevertSkipsAWriteWhoseTimeMayBeRaised`, `cases/upgrades/upgraded_revert_undoes_writes_before_since.py`.

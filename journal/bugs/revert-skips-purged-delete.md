@@ -10,4 +10,4 @@
 
 **Cost.** A write after the purge that is older than the tombstone, because of a wrong clock, counts as concurrent with it. If the deleted value is later too, that write becomes a conflict.
 
-**Tests.** `TestRevertUndoesAPurgedDeleteAfterAnOlderLateEdit`, `cases/revert_skips_purged_delete_with_late_edit.py`.
+**Tests.** `TestRevertUndoesAPurgedDeleteAfterAnOlderLateEdit`, `cases/reverts/revert_skips_purged_delete_with_late_edit.py`.

@@ -22,4 +22,4 @@ To reissue such a block within its own hour, the store draws a writer of the nex
 **Cost.** A revert also skips, as `ambiguous`, the first 60 s after `--since` of other blocks that precede their writer's hour: other reissues, those of a clock that was set back, and new writes [until the reissue has ended](reissue-makes-later-revert-ambiguous.md).
 An earlier `--since` selects them. A reissue may add a writer.
 
-**Tests.** `TestRevertSkipsAReissuedWriteWithARaisedTime`, `cases/revert_undoes_reissued_write_before_since.py`. `TestKnownFaultRevertUndoesAnUnrecognizedReissueWithARaisedTime` shows the rest.
+**Tests.** `TestRevertSkipsAReissuedWriteWithARaisedTime`, `cases/reverts/revert_undoes_reissued_write_before_since.py`. `TestKnownFaultRevertUndoesAnUnrecognizedReissueWithARaisedTime` shows the rest.

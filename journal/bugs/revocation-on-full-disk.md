@@ -12,4 +12,4 @@
 
 **Cost.** None while the disk works.
 
-**Tests.** `TestRevocationIsSavedAfterDiskFailure`, `cases/revocation_on_full_disk_is_forgotten.py`.
+**Tests.** `TestRevocationIsSavedAfterDiskFailure`, `cases/credentials/revocation_on_full_disk_is_forgotten.py`.

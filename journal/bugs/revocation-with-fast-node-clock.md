@@ -12,4 +12,4 @@
 
 **Cost.** A slow clock of the CA's machine is not corrected through a tablet. That can end renewals early, but no enrolment. A rightful relay's fast clock is still believed.
 
-**Tests.** `TestRevocationIgnoresClockOfTabletAndOfRevokedRelay`, `cases/revocation_takes_fast_clock_of_node.py`.
+**Tests.** `TestRevocationIgnoresClockOfTabletAndOfRevokedRelay`, `cases/credentials/revocation_takes_fast_clock_of_node.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A node with a fast clock lengthens the validity of the revoked relay's renewals. They admit only tablets that are not revoked.
 
-**Tests.** `TestRevocationIsNotDatedBeforeClockOfNode`, `TestRevocationWithSlowClockLeavesEnrolmentValid`, `cases/revocation_with_slow_clock_locks_out_tablets.py`.
+**Tests.** `TestRevocationIsNotDatedBeforeClockOfNode`, `TestRevocationWithSlowClockLeavesEnrolmentValid`, `cases/credentials/revocation_with_slow_clock_locks_out_tablets.py`.

@@ -1,6 +1,6 @@
 # A relay evicts the partial files of running uploads
 
-**Found by** a model tester of the transfer protocol, with `cases/parallel_large_uploads_restart.py`.
+**Found by** a model tester of the transfer protocol, with `cases/transfers/parallel_large_uploads_restart.py`.
 
 **How it showed.** A hundred tablets each uploaded 4 MB on lossless links. That took 78 s instead of 37, 151 connections, and 1.32 times the bytes.
 

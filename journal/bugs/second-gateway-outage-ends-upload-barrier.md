@@ -22,4 +22,4 @@ With 12 flaky, slow tablets that wrote constantly, a model tester measured 80 to
 
 **Still open.** The sixth such outage in one recovery ends the wait, or an earlier one if unrelated tablets have used up the rounds: `TestKnownFaultSixthGatewayOutageEndsTheUploadBarrier`.
 
-**Tests.** `TestReplacedDiskFollowsAnUploadAcrossGatewayOutages`, `TestUploadsAfterTheAwaitedOneCauseNoFurtherRound`, `cases/second_gateway_outage_ends_upload_barrier.py`.
+**Tests.** `TestReplacedDiskFollowsAnUploadAcrossGatewayOutages`, `TestUploadsAfterTheAwaitedOneCauseNoFurtherRound`, `cases/readiness/second_gateway_outage_ends_upload_barrier.py`.

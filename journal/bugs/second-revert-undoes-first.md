@@ -10,4 +10,4 @@
 
 **Cost.** For a document, one block read per unselected version above the oldest one to merge.
 
-**Tests.** `TestSecondRevertKeepsTheFirst`, `cases/second_revert_restores_reverted_member.py`.
+**Tests.** `TestSecondRevertKeepsTheFirst`, `cases/reverts/second_revert_restores_reverted_member.py`.

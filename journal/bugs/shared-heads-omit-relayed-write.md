@@ -10,4 +10,4 @@
 
 **Cost.** The offline writes of such a tablet were awaited with the rest of its history, also after it had left, which was [a bug](neighbour-with-uplink-blocks-recovery.md).
 
-**Tests.** The row "blocks from a relay" of `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/shared_heads_omit_relayed_write.py`.
+**Tests.** The row "blocks from a relay" of `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/confirmations/shared_heads_omit_relayed_write.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to two short recoveries remain for each start of either device.
 
-**Tests.** `TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries`, `cases/shared_name_causes_endless_recoveries.py`.
+**Tests.** `TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries`, `cases/credentials/shared_name_causes_endless_recoveries.py`.

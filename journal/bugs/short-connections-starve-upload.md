@@ -10,4 +10,4 @@
 
 **Cost.** A tree that delivers later than that causes one more copy of those writes.
 
-**Tests.** `TestWaitForTheTreeEndsOverShortConnections`, `cases/short_connections_starve_upload.py`.
+**Tests.** `TestWaitForTheTreeEndsOverShortConnections`, `cases/transfers/short_connections_starve_upload.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** The ClientHello or WebSocket request must be complete in 10 s; it takes no round trip. A handshake releases its slot before it reads.
 
-**Rejected attempts and limits.** 10 s for the whole handshake would refuse the slow links that `TestServerAcceptsSlowClientAndReportsPartialFrames` and `cases/congested_link.py` cover. A client that has begun its handshake therefore keeps 160 s while at most 512 sockets are unauthenticated.
+**Rejected attempts and limits.** 10 s for the whole handshake would refuse the slow links that `TestServerAcceptsSlowClientAndReportsPartialFrames` and `cases/connections/congested_link.py` cover. A client that has begun its handshake therefore keeps 160 s while at most 512 sockets are unauthenticated.
 
 Two later attempts at that limit, which `TestKnownFaultStalledHandshakeExceedsItsTimeout` shows, were built and dropped. Until its next bytes arrive, a client with a round trip of over 10 s looks like a stalled one.
 

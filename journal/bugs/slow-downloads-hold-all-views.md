@@ -11,4 +11,4 @@ Its users are refused their next chunk, keep the earlier ones, and continue with
 
 **Cost.** One view more than the limit, until the evicted one's users have received their current chunk. Those users fetch the changes in their finished keys.
 
-**Tests.** `TestSlowDownloadsDoNotBlockTheStateAfterAMerge`, `cases/slow_downloads_block_state_merges.py`.
+**Tests.** `TestSlowDownloadsDoNotBlockTheStateAfterAMerge`, `cases/snapshots/slow_downloads_block_state_merges.py`.

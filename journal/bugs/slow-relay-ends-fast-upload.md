@@ -1,6 +1,6 @@
 # A slow relay ends a fast upload
 
-**Found by** a model tester of [an earlier fix](catch-up-repeats-claimed-upload.md), which had caused it, with `cases/slow_relay_ends_fast_upload.py`.
+**Found by** a model tester of [an earlier fix](catch-up-repeats-claimed-upload.md), which had caused it, with `cases/transfers/slow_relay_ends_fast_upload.py`.
 
 **How it showed.** A tablet forwarded 300 blocks at 500 kB/s, and a relay with the same blocks returned at 20 kB/s. After 75 s the root had 87 of 301 blocks. Without that relay it took 10 s.
 

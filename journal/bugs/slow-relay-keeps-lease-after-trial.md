@@ -1,6 +1,6 @@
 # A slow relay keeps the lease after its trial
 
-**Found by** a model tester of [an earlier fix](slow-relay-ends-fast-upload.md), with `cases/slow_relay_keeps_lease_after_trial.py`.
+**Found by** a model tester of [an earlier fix](slow-relay-ends-fast-upload.md), with `cases/transfers/slow_relay_keeps_lease_after_trial.py`.
 
 **How it showed.** A tablet forwarded 3,000 blocks at 500 kB/s, and a relay with the same blocks returned at 20 kB/s. After 75 s the root had 898 of 3,001 blocks. Without that relay it took 19.5 s.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Up to `MaxResultBytes` of further memory. Keys beyond that are planned version by version.
 
-**Tests.** `TestRevertDoesNotReadEachSelectedVersion`, `cases/revert_of_runaway_device_hangs.py`.
+**Tests.** `TestRevertDoesNotReadEachSelectedVersion`, `cases/reverts/revert_of_runaway_device_hangs.py`.

@@ -1,6 +1,6 @@
 # A slow upload of a backlog delays writes between relays
 
-**Found by** a model tester of the transfer protocol, as a lead on [an earlier fix](healed-site-sends-backlog-twice.md). `cases/slow_backlog_upload_delays_relays.py` shows it.
+**Found by** a model tester of the transfer protocol, as a lead on [an earlier fix](healed-site-sends-backlog-twice.md). `cases/transfers/slow_backlog_upload_delays_relays.py` shows it.
 
 **How it showed.** Two tablets forwarded different backlogs to two relays at 20 kB/s. Unrelated writes took up to 10.3 s between the relays.
 

@@ -16,4 +16,4 @@ checker of client records failed on that, and so would a program that follows th
 
 **Cost.** About 2 bytes more after compression for an operation that follows its key's previous version within a millisecond or comes after a faster clock, and no back reference to such a version.
 
-**Tests.** `TestFutureVersionAdvancesOnlyItsOwnKey`, `cases/small_clock_error_spreads_through_batch.py`.
+**Tests.** `TestFutureVersionAdvancesOnlyItsOwnKey`, `cases/clocks/small_clock_error_spreads_through_batch.py`.

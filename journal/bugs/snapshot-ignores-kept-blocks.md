@@ -19,4 +19,4 @@ That also decides blocks that an earlier snapshot has left unplaced.
 
 **Cost.** In a dataset with format 1 blocks, each download makes two index lookups for each former staged pack, and reads the kept ones. The value of `k` is new; earlier releases test only for the key.
 
-**Tests.** `cases/export_lists_kept_blocks_of_snapshot.py`, `cases/snapshot_strands_kept_format_1_blocks.py`, `TestSnapshotDecidesKeptFormat1Blocks`, `TestDenialDoesNotMergeAKeptBlockOfAnEarlierHole`.
+**Tests.** `cases/damage/export_lists_kept_blocks_of_snapshot.py`, `cases/upgrades/snapshot_strands_kept_format_1_blocks.py`, `TestSnapshotDecidesKeptFormat1Blocks`, `TestDenialDoesNotMergeAKeptBlockOfAnEarlierHole`.

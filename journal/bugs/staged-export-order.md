@@ -12,4 +12,4 @@ and remembers the range of versions of each pack, so a pass reads only the packs
 
 **Cost.** The export reads each pack about three times, and more often if the versions of many packs interleave. Its first line follows one whole pass.
 
-**Tests.** `TestStagedWritesAscendByVersion`, `cases/staged_export_is_out_of_order.py`.
+**Tests.** `TestStagedWritesAscendByVersion`, `cases/damage/staged_export_is_out_of_order.py`.

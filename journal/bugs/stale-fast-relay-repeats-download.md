@@ -12,4 +12,4 @@
 
 **Cost.** A fast stale relay that appears later is not used.
 
-**Tests.** `TestAdvancedDownloadDoesNotTryAPartialRelay`, `cases/stale_fast_relay_repeats_download.py`.
+**Tests.** `TestAdvancedDownloadDoesNotTryAPartialRelay`, `cases/snapshots/stale_fast_relay_repeats_download.py`.

@@ -14,4 +14,4 @@ since it could otherwise show and confirm records that are not durable.
 
 **Cost.** None.
 
-**Tests.** `TestStartWritesNothingToTheUnusedPartOfAnExtent`, `cases/killed_node_cannot_start_on_full_disk.py`.
+**Tests.** `TestStartWritesNothingToTheUnusedPartOfAnExtent`, `cases/full_disks/killed_node_cannot_start_on_full_disk.py`.

@@ -28,4 +28,4 @@ The packs with withdrawn writes are copied whole, which delays checkpoints, and 
 A write counts as unreplicated although a peer out of reach may have it.
 
 **Tests.** `TestWipeOfTheConfirmingPeerMakesWritesUnreplicated`, `TestPrunedWritesOfAWipedRelayAreUnreplicated`, `TestConnectedPeerTakesOverAConfirmationUntilItIsRevoked`,
-`TestLagOfAnotherPeerWithdrawsNoConfirmation`, `TestCopiesOfWithdrawnWritesWaitForFreeSpace`, `cases/status_trusts_wiped_relay.py`.
+`TestLagOfAnotherPeerWithdrawsNoConfirmation`, `TestCopiesOfWithdrawnWritesWaitForFreeSpace`, `cases/confirmations/status_trusts_wiped_relay.py`.

@@ -1,6 +1,6 @@
 # Deletes of conflicts never cross short connections
 
-**Found by** a model tester of sync, with `cases/conflict_deletes_stall_short_connections.py`.
+**Found by** a model tester of sync, with `cases/transfers/conflict_deletes_stall_short_connections.py`.
 
 **How it showed.** Thirteen blocks that deleted 1,200 keys of twelve versions each did not cross connections of 60 kB in 7,471 attempts, and neither did any later write.
 

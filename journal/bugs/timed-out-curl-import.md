@@ -14,4 +14,4 @@ is dated no earlier than that, and is not the import's own. The position exempts
 **Cost.** An import that races with another write of one of its keys, also by another import, stops with 503 `busy` and must be resumed from `line`. A long-lived import stream is the most exposed.
 A version from a node whose clock is behind by more than the import's age is not protected.
 
-**Tests.** `TestImportDoesNotOverwriteWriteMadeAfterItsStart`, `cases/timed_out_curl_import_overwrites_later_put.py`.
+**Tests.** `TestImportDoesNotOverwriteWriteMadeAfterItsStart`, `cases/abandoned_writes/timed_out_curl_import_overwrites_later_put.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestTruncatedTableRequestsARebuild`, `cases/truncated_index_is_never_rebuilt.py`.
+**Tests.** `TestTruncatedTableRequestsARebuild`, `cases/damage/truncated_index_is_never_rebuilt.py`.

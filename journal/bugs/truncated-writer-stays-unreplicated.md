@@ -12,4 +12,4 @@
 
 **Cost.** One request and one answer per connection after such a change.
 
-**Test.** `cases/truncated_writer_stays_unreplicated.py`.
+**Test.** `cases/confirmations/truncated_writer_stays_unreplicated.py`.

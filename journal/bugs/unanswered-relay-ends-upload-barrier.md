@@ -22,5 +22,5 @@ A holder that has no connection at the round's first answer is still out of reac
 **Cost.** One optional field in `Heads`. After a relay's return or revocation, a waiting device needs one more round, up to 15 s later.
 That round also waits for the uploads that have begun since, and for a relay that has gone down since its answer.
 
-**Tests.** `TestReplacedDiskFollowsAnUploadFromARelayThatHasNotAnswered`, `TestLateAnswersCauseALimitedNumberOfRounds`, `cases/unanswered_relay_ends_upload_barrier.py`.
+**Tests.** `TestReplacedDiskFollowsAnUploadFromARelayThatHasNotAnswered`, `TestLateAnswersCauseALimitedNumberOfRounds`, `cases/readiness/unanswered_relay_ends_upload_barrier.py`.
 `TestBarrierEndsOnlyWithAnAnswerOrARevocation` had required readiness at the revocation itself, and now requires exactly one further answer.

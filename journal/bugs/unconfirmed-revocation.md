@@ -12,4 +12,4 @@
 
 **Cost.** `AddRevocation` waits for a round trip, and for 10 s if all connected peers are silent. Each peer returns one bucket. The response has a new field, `confirmed`.
 
-**Tests.** `TestOwnRevocationIsSentLast`, `TestRevocationIsConfirmedOnlyByPeer`, `cases/revocation_after_own_name_is_lost.py`.
+**Tests.** `TestOwnRevocationIsSentLast`, `TestRevocationIsConfirmedOnlyByPeer`, `cases/credentials/revocation_after_own_name_is_lost.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** A rebuild that would fit can wait for space or for a restart: in the case, it waits with 38 MiB free, where 34 MiB were enough. A segment with many staged packs raises the estimate further.
 
-**Tests.** `cases/unpruned_rebuild_fills_low_disk.py`, `TestRebuildWaitsForRoomForTheLargestLogFile`.
+**Tests.** `cases/full_disks/unpruned_rebuild_fills_low_disk.py`, `TestRebuildWaitsForRoomForTheLargestLogFile`.

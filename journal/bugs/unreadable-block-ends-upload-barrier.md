@@ -12,4 +12,4 @@
 
 **Cost.** Such a device waits at least 15 s for an unreadable block. A new device still waits 3 s.
 
-**Tests.** `TestReplacedDiskWaitsForTheStateBehindAnUnreadableBlock`, `cases/unreadable_block_ends_upload_barrier.py`, `cases/replaced_relay_accepts_gap_before_own_writes.py`.
+**Tests.** `TestReplacedDiskWaitsForTheStateBehindAnUnreadableBlock`, `cases/readiness/unreadable_block_ends_upload_barrier.py`, `cases/readiness/replaced_relay_accepts_gap_before_own_writes.py`.

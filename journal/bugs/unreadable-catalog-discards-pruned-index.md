@@ -13,4 +13,4 @@ With bad sectors in both `HOLES` and the entries of `index/`, it replaced the in
 
 **Cost.** A pruned relay with a lasting bad sector there needs an operator, also if other relays have its values.
 
-**Tests.** `TestUnreadableCatalogOfAPrunedRelayIsKept`, `TestUnreadableIndexOfAPrunedStoreIsKept`, `cases/unreadable_catalog_discards_pruned_index.py`, `cases/unreadable_hole_record_exposes_pruned_index.py`.
+**Tests.** `TestUnreadableCatalogOfAPrunedRelayIsKept`, `TestUnreadableIndexOfAPrunedStoreIsKept`, `cases/damage/unreadable_catalog_discards_pruned_index.py`, `cases/damage/unreadable_hole_record_exposes_pruned_index.py`.

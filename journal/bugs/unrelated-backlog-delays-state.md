@@ -17,4 +17,4 @@ of unrelated blocks, and fills the hole afterwards unless it has a retention.
 **Failed attempt.** A plain timeout for ready relays failed `TestRelayTakesStateOnlyAfterTheBacklogOfAnotherRelay`, whose relay is ready and receives the blocks of the hole.
 
 **Tests.** `TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout` fails without the fix, with one connection, with reconnections, and with a relay that is over 4,096 blocks ahead.
-`cases/slow_relay_backlog_delays_pruned_tablet.py` is the tester's case.
+`cases/snapshots/slow_relay_backlog_delays_pruned_tablet.py` is the tester's case.

@@ -22,4 +22,4 @@ Only the time of the wipe separates later writes from those, and nothing records
 
 **Cost.** One optional field in `Heads`, and one in the status.
 
-**Tests.** `TestStatusNamesTheTabletOfAnAwaitedUpload`; `cases/unrelated_upload_blocks_recovery.py` is an expected failure.
+**Tests.** `TestStatusNamesTheTabletOfAnAwaitedUpload`; `cases/readiness/unrelated_upload_blocks_recovery.py` is an expected failure.

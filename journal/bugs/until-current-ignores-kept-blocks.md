@@ -15,4 +15,4 @@ Asking about other devices' abandoned blocks: they are no fault, and would stop 
 
 **Cost.** The wait reads the staged and unplaced packs once, and again if their count changes. `kept_blocks` is 0 after a start until the first pass ends. The wait does not rely on it.
 
-**Test.** `cases/until_current_ignores_kept_blocks.py`.
+**Test.** `cases/confirmations/until_current_ignores_kept_blocks.py`.

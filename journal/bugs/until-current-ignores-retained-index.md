@@ -10,4 +10,4 @@
 
 **Cost and limits.** It reads a retained index once per call, about 1.2 s for 300,000 keys. Like the backup, it only warns if that index is unreadable, and misses the values that the export omits as possibly purged.
 
-**Tests.** `TestBackupIsRefusedUntilTheValuesOfARetainedIndexAreImported`, `cases/until_current_ignores_retained_index.py`.
+**Tests.** `TestBackupIsRefusedUntilTheValuesOfARetainedIndexAreImported`, `cases/confirmations/until_current_ignores_retained_index.py`.

@@ -11,4 +11,4 @@ The condition names no format, so it also covers the salvaged records of format 
 
 **Cost.** One checkpoint after such a start.
 
-**Tests.** `TestUnreplicatedWritesOfVersion1GetASecondCopy`, `cases/upgrade_leaves_unreplicated_writes_single.py`.
+**Tests.** `TestUnreplicatedWritesOfVersion1GetASecondCopy`, `cases/upgrades/upgrade_leaves_unreplicated_writes_single.py`.

@@ -18,4 +18,4 @@ A start that fails for lack of space names each `index.retained-N`.
 
 **Cost.** That one start reads the log and the state's tables once more. With damage to both kinds of table, to a table's footer or to the log, the index is still retained.
 
-**Tests.** `TestIndexOfAnEarlierReleaseIsRemovedOnlyIfItsLogHasEveryValue`, `TestIntactIteratorSkipsOnlyDamagedBlocks`, `TestFullDiskErrorOfAStartNamesTheRetainedIndex`, `cases/upgrade_retains_unpruned_index.py`.
+**Tests.** `TestIndexOfAnEarlierReleaseIsRemovedOnlyIfItsLogHasEveryValue`, `TestIntactIteratorSkipsOnlyDamagedBlocks`, `TestFullDiskErrorOfAStartNamesTheRetainedIndex`, `cases/upgrades/upgrade_retains_unpruned_index.py`.

@@ -1,6 +1,6 @@
 # The fleet view omitted the salvaged writes of a pruned node
 
-**Found** as a limit of the fix for `cases/pruned_rebuild_hides_unreplicated.py`, a model tester's case.
+**Found** as a limit of the fix for `cases/confirmations/pruned_rebuild_hides_unreplicated.py`, a model tester's case.
 
 **Symptom.** A pruned tablet had rebuilt its index with the only copy of a write. Until the write's ancestors had returned, `unreplicated_bytes` and the fleet view showed none.
 

@@ -14,4 +14,4 @@
 
 **Cost.** One optional field. A further round also waits for the uploads that have begun since, and for a relay that has gone down since its answer.
 
-**Tests.** `TestReplacedDiskWaitsForAnUploadAcrossARelayRestart`, `TestReplacedDiskWaitsForAnUploadThatMovesToAnotherRelay`, `cases/relay_restart_ends_upload_barrier.py`, `cases/upload_failover_ends_barrier.py`.
+**Tests.** `TestReplacedDiskWaitsForAnUploadAcrossARelayRestart`, `TestReplacedDiskWaitsForAnUploadThatMovesToAnotherRelay`, `cases/readiness/relay_restart_ends_upload_barrier.py`, `cases/readiness/upload_failover_ends_barrier.py`.

@@ -22,4 +22,4 @@ An upload was not awaited if its relay stopped before its first answer, which wa
 **Cost.** One optional field in `Heads`. The revocation of a relay with an open cutoff ends the wait 15 s and one round later.
 
 **Tests.** `TestReplacedDiskFollowsAnUploadThroughEveryFailover`, `TestReplacedDiskFollowsAnUploadFromARevokedRelay`, `TestReplacedRelayFollowsAnUploadThatLeavesIt`, `TestOnlyUploadersOfTheFirstRoundCauseFurtherRounds`,
-`TestRelaysAreAskedAgainWhenANeighbourLeavesWithACutoff`, `cases/revoked_relay_ends_upload_barrier.py`, `cases/fifth_failover_ends_upload_barrier.py`.
+`TestRelaysAreAskedAgainWhenANeighbourLeavesWithACutoff`, `cases/credentials/revoked_relay_ends_upload_barrier.py`, `cases/readiness/fifth_failover_ends_upload_barrier.py`.

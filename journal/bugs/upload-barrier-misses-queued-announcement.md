@@ -14,4 +14,4 @@
 
 **Cost.** One round trip for each sending tablet and first request, also that of a new device, and about 1 s more for a replaced disk in a fleet that writes.
 
-**Tests.** `TestReplacedDiskWaitsForAnAnnouncementBehindQueuedBlocks`, `cases/queued_announcement_ends_upload_barrier.py`. The first drafts of the test passed without the fix, since the tablet had time to upload its writes itself.
+**Tests.** `TestReplacedDiskWaitsForAnAnnouncementBehindQueuedBlocks`, `cases/readiness/queued_announcement_ends_upload_barrier.py`. The first drafts of the test passed without the fix, since the tablet had time to upload its writes itself.

@@ -13,4 +13,4 @@ At first every forwarder could disconnect a leaf that had three of them, and all
 
 **Cost.** A tablet that finds too few forwarders dials each tablet of its site once in 10 minutes. A forwarder may have more than ten links.
 
-**Tests.** `TestUploadOnlyTabletsDoNotSplitASite`, `TestTabletsThatLeaveUploadOnlyFindEachOther`, `cases/upload_only_tablets_split_site.py`.
+**Tests.** `TestUploadOnlyTabletsDoNotSplitASite`, `TestTabletsThatLeaveUploadOnlyFindEachOther`, `cases/connections/upload_only_tablets_split_site.py`.

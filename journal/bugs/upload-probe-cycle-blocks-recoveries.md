@@ -16,6 +16,6 @@ That release has the same deadlock if S announces `HasUploads` (1 of 3 runs of a
 **Failed attempt.** Every cycle has an edge that is not a subscriber edge. So b9b7680 ended a probe whose session had not been such an edge for 15 s, and let the origin start a further round.
 The case and the barrier cases passed. Another model tester then made a wiped tablet read backwards in 4 of 4 runs, where ca10ffe does not: the forwarding tablet took a shorter route through the wiped tablet itself.
 From reading, the next round misses that route, since `checkUploads` neither probes nor awaits the origin. A wrong answer is worse than this hang, so the commit is undone.
-`cases/route_through_wiped_tablet_ends_upload_barrier.py` guards against it. A fix must also make the recovering device await the uploads that it forwards.
+`cases/readiness/route_through_wiped_tablet_ends_upload_barrier.py` guards against it. A fix must also make the recovering device await the uploads that it forwards.
 
-**Test.** `cases/probe_cycle_blocks_recoveries.py`, an expected failure. Ten further runs on a busy machine all failed at its own assertion, and none in the set-up.
+**Test.** `cases/readiness/probe_cycle_blocks_recoveries.py`, an expected failure. Ten further runs on a busy machine all failed at its own assertion, and none in the set-up.

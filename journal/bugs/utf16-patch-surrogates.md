@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestPatchRefusesUnpairedSurrogate`, `cases/utf16_patch_replaces_unpaired_surrogates.py`.
+**Tests.** `TestPatchRefusesUnpairedSurrogate`, `cases/imports/utf16_patch_replaces_unpaired_surrogates.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A second pass over UTF-16 input.
 
-**Tests.** `TestImportRefusesUnpairedSurrogate`, `cases/utf16_import_replaces_unpaired_surrogates.py`.
+**Tests.** `TestImportRefusesUnpairedSurrogate`, `cases/imports/utf16_import_replaces_unpaired_surrogates.py`.

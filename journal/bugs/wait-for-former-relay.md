@@ -12,4 +12,4 @@
 
 **Cost.** One optional field in `Heads` and in a device record.
 
-**Tests.** `TestRestoredTabletDoesNotWaitForARelayThatHasBecomeATablet`, `TestRestoredTabletWaitsForATabletThatHasBecomeARelay`, `cases/restored_tablet_waits_for_former_relay.py`.
+**Tests.** `TestRestoredTabletDoesNotWaitForARelayThatHasBecomeATablet`, `TestRestoredTabletWaitsForATabletThatHasBecomeARelay`, `cases/readiness/restored_tablet_waits_for_former_relay.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestWaitUntilReadySucceedsOnAReadyNodeAfterItsContextHasEnded`, `cases/wait_until_ready_times_out_when_ready.py`.
+**Tests.** `TestWaitUntilReadySucceedsOnAReadyNodeAfterItsContextHasEnded`, `cases/readiness/wait_until_ready_times_out_when_ready.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Only with purges: such an edit makes each watcher of its key scan again, and a watcher that is behind a purge reads the keys up to it twice.
 
-**Tests.** `TestWatchExpiresOnlyForAnEditBelowAPurgedTombstone`, `TestPurgeOfTombstones`, `cases/watch_mirror_misses_edit_after_purge.py`.
+**Tests.** `TestWatchExpiresOnlyForAnEditBelowAPurgedTombstone`, `TestPurgeOfTombstones`, `cases/feeds/watch_mirror_misses_edit_after_purge.py`.

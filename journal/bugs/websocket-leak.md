@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestClosedWebSocketsAreCollected`, `cases/websocket_reconnects_leak_memory.py`.
+**Tests.** `TestClosedWebSocketsAreCollected`, `cases/memory/websocket_reconnects_leak_memory.py`.

@@ -23,4 +23,4 @@ That is a step of maintenance, so it is repeated after a crash or a rebuild.
 **Cost.** One scan of the stored log, with its keys, which delays other maintenance and ends at the next confirmation. The count is too high while a peer has only some of the earlier writes,
 and includes the stored writes of a former disk of the device. A new index key, `ae`, which earlier releases ignore.
 
-**Tests.** `TestWithdrawalIncludesEvictedWriters`, `TestWithdrawalOfEvictedWritersIsDurableAndEnds`, `cases/withdrawal_omits_earlier_runs.py`.
+**Tests.** `TestWithdrawalIncludesEvictedWriters`, `TestWithdrawalOfEvictedWritersIsDurableAndEnds`, `cases/confirmations/withdrawal_omits_earlier_runs.py`.

@@ -22,4 +22,4 @@ A revocation withdraws nothing before a peer has become the holder.
 
 **Cost.** One read and one commit after the upgrade, and one commit per adopted entry. A disk image of the second release now counts as a fork under the same conditions as one of this release.
 
-**Tests.** `cases/withdrawal_omits_second_release_writes.py`, `cases/withdrawal_omits_earlier_runs.py`, `TestRevocationWithdrawsAdoptedConfirmations`.
+**Tests.** `cases/upgrades/withdrawal_omits_second_release_writes.py`, `cases/confirmations/withdrawal_omits_earlier_runs.py`, `TestRevocationWithdrawsAdoptedConfirmations`.

@@ -53,6 +53,7 @@ var faultLabels = map[dagkv.HealthCode]string{
 	dagkv.HealthDamagedBlocks: "Damaged data",
 	dagkv.HealthLostWrites:    "Changes were lost",
 	dagkv.HealthMissingBlocks: "Stuck on a missing change",
+	dagkv.HealthAheadOfRelays: "Has changes that the relays lack",
 }
 
 // AssessDevices returns devices with the descriptions of their conditions, the most urgent first.
@@ -126,7 +127,7 @@ func compareUrgency(a, b Device) int {
 	}
 	switch a.Condition {
 	case dagkv.ConditionOnlyCopy:
-		return cmp.Compare(b.UnreplicatedBlocks, a.UnreplicatedBlocks)
+		return cmp.Or(cmp.Compare(b.UnreplicatedBlocks, a.UnreplicatedBlocks), cmp.Compare(b.UnreplicatedAttachmentBytes, a.UnreplicatedAttachmentBytes))
 	case dagkv.ConditionLongSilent, dagkv.ConditionOffline:
 		return a.LastContact.Compare(b.LastContact)
 	default:

@@ -5,7 +5,7 @@
  * @typedef {{current: number, updating: number, offline: number, attention: number}} Counts
  * @typedef {Counts & {time: string}} FleetSample
  * @typedef {{dataset: string, name: string, role: string, version: string, is_connected: boolean, relay: string, last_contact: string, lag_blocks: number,
- *   unreplicated_blocks: number, condition: string, severity: string, label: string, action?: string}} Device
+ *   unreplicated_blocks: number, unreplicated_attachment_bytes?: number, condition: string, severity: string, label: string, action?: string}} Device
  * @typedef {{verdict: {severity: string, headline: string, detail: string, counts: Counts}, devices: Device[], match_count: number,
  *   history: FleetSample[]}} FleetSummary
  */
@@ -55,7 +55,10 @@ function formatLastContact(device) {
 }
 
 /** A disconnected device may have written more since its last report. @param {Device} device @returns {string} */
-const formatUnsentChanges = (device) => formatCount(device.unreplicated_blocks) + (device.is_connected ? "" : " when last heard");
+function formatUnsentChanges(device) {
+  const attachments = device.unreplicated_attachment_bytes ? ` and ${formatBytes(device.unreplicated_attachment_bytes)} of attachments` : "";
+  return formatCount(device.unreplicated_blocks) + attachments + (device.is_connected ? "" : " when last heard");
+}
 
 /** A row is that of the dataset in which the device is worst off. @param {Device} device @returns {string} */
 const formatCondition = (device) => (hasNamedDatasets() && device.severity !== "ok" ? `${device.label} (${device.dataset})` : device.label);

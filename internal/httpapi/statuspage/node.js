@@ -22,6 +22,7 @@ const HEALTH_LABELS = {
   no_relay: "No relay in reach", sync_off: "Sync is off", upload_only: "Only sending changes",
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
   damaged_blocks: "Damaged data", lost_writes: "Changes were lost", missing_blocks: "Stuck on a missing change",
+  ahead_of_relays: "Has changes that the relays lack",
 };
 
 /** @type {[RegExp, string][]} Phrases of connection errors, and an operator's words for them. The original is in dagkv status. */

@@ -21,7 +21,7 @@ const (
 var (
 	archivedDirectories = []string{
 		layout.IndexDirectoryName, layout.LogDirectoryName, layout.OrphanDirectoryName, layout.NetworkDirectoryName,
-		layout.JournalDirectoryName, control.DirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName,
+		layout.JournalDirectoryName, control.DirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName, layout.LayerDirectoryName,
 	}
 	// datasetPrefix matches the start of the entries of a further dataset.
 	datasetPrefix    = regexp.MustCompile(`^` + layout.DatasetDirectoryName + `/[a-z0-9][-a-z0-9]{0,62}/`)

@@ -141,7 +141,7 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 	case keyspace.Dotless:
 		f.DotlessEnd = reader.Uint()
 	case keyspace.Purges:
-		f.Purges = readPurges(reader)
+		f.Purges = ReadPurges(reader)
 	case keyspace.Corrections:
 		f.CorrectionCount = reader.Uint()
 	case keyspace.ConfirmedEnds, keyspace.Outbox, keyspace.Holders, keyspace.LocalRanges:

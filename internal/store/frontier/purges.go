@@ -58,8 +58,8 @@ func (p *Purges) MakeMutation() mergelog.Mutation {
 	return mergelog.Mutation{Key: keyspace.Purges, Value: p.Append(codec.AppendUints(nil, p.MergedEnd, p.CollectedEnd, 0))}
 }
 
-// readPurges also reads the value of the third release, which has blocks in place of the 0, and no claims.
-func readPurges(reader *codec.Reader) (p Purges) {
+// ReadPurges reverses MakeMutation. It also reads the value of the third release, which has blocks in place of the 0, and no claims.
+func ReadPurges(reader *codec.Reader) (p Purges) {
 	p.MergedEnd, p.CollectedEnd = reader.Uint(), reader.Uint()
 	merged := readRefs(reader)
 	if len(merged) == 0 {

@@ -39,19 +39,22 @@ const (
 	StagedPack  = 'g' // + staged pack number: the pack
 	StagedBlock = 'h' // + block ID: its staged pack
 
-	Position       = 'i'                   // + block ID: log position
-	FilledBlock    = 'j'                   // + hash prefix: the position in a fill, and the rest of the block ID
-	FilledPack     = 'l'                   // + first position in a fill: the pack
-	HoleIndex      = 'm'                   // + stamp of a hole + writer: the writer's count before the hole
-	FilledBucket   = 'n'                   // + position in a fill / 256: the ranges of the packs there
-	CarryOutcomes  = "oa"                  // + position of a carrier: what its merge did with each version
-	CarriedVersion = "ob"                  // + version + hash of the key: the position of the carrier that added it
-	CarriedOrigins = "oc"                  // the dots of originals that may merge after their carriers
-	CarriedBlock   = "od"                  // + hash prefix of an original: a carrier of it is merged
-	Location       = 'p'                   // + last position of a pack: location
-	State          = index.VersionedPrefix // + key + version: Entry
-	Names          = 't'                   // + key + name of a superseded version, or floor
-	Value          = index.ValuePrefix     // + key + version: author and value
+	Position        = 'i'                   // + block ID: log position
+	FilledBlock     = 'j'                   // + hash prefix: the position in a fill, and the rest of the block ID
+	FilledPack      = 'l'                   // + first position in a fill: the pack
+	HoleIndex       = 'm'                   // + stamp of a hole + writer: the writer's count before the hole
+	FilledBucket    = 'n'                   // + position in a fill / 256: the ranges of the packs there
+	CarryOutcomes   = "oa"                  // + position of a carrier: what its merge did with each version
+	CarriedVersion  = "ob"                  // + version + hash of the key: the position and the dot of the carrier that added it
+	RepeatedVersion = "oe"                  // + the same: the dots of the later carriers
+	SkippedVersion  = "of"                  // + the same: a false count has skipped it, and a peer has proved it superseded
+	CarriedOrigins  = "oc"                  // the dots of originals that may merge after their carriers
+	CarriedBlock    = "od"                  // + hash prefix of an original: a carrier of it is merged
+	Location        = 'p'                   // + last position of a pack: location
+	Layers          = 'q'                   // the adopted layer files; + model ID + offset: a part of a model
+	State           = index.VersionedPrefix // + key + version: Entry
+	Names           = 't'                   // + key + name of a superseded version, or floor
+	Value           = index.ValuePrefix     // + key + version: author and value
 
 	ValueEnd = "w" // log position up to which values are copied
 )

@@ -16,7 +16,7 @@ import (
 const Format = 4
 
 // Revision tells apart the unreleased builds of Format, which refuse each other's stores. Raise it with each change of a stored format.
-const Revision = 2
+const Revision = 3
 
 // migratingRevision is that of a store whose migration to Format is unfinished.
 const migratingRevision = 0

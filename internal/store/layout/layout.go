@@ -29,6 +29,8 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
+	// LayerDirectoryName holds the layer files that the store has adopted, and the downloads of the store's caller.
+	LayerDirectoryName = "layers"
 	// OwnStagedDirectoryName holds a second copy of this device's staged writes.
 	OwnStagedDirectoryName = "own-staged"
 	// StoreDirectoryPrefix and a number name the directory of a store that has replaced a retired one.
@@ -60,6 +62,7 @@ func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
 		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, JournalDirectoryName, OwnStagedDirectoryName,
+		LayerDirectoryName,
 	}
 }
 

@@ -265,7 +265,7 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 			return fmt.Errorf("the state has the entry %+v, expected %+v", entry, written)
 		}
 		copied, err := v.source.Index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, operation.Key, entry.Version))
-		if copied != nil && !bytes.Equal(copied, state.Content{Author: content.Author, Value: operation.Value}.AppendValue(nil)) {
+		if stored := state.DecodeContent(copied); copied != nil && (!bytes.Equal(stored.Author, content.Author) || !bytes.Equal(stored.Value, operation.Value)) {
 			// The merge skips a carrier whose content differs from that of the live version.
 			outcomes, err := v.source.State.ReadCarryOutcomes(content, written.Position)
 			if err != nil || outcomes.Get(int(written.Operation)) != state.OutcomeObsolete {

@@ -6,8 +6,14 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -96,8 +102,14 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	entry := r.set.record.getEntry(r.generation)
 	areHolesMerged, err := successor.AreMerged(slices.DeleteFunc(slices.Clone(entry.heads), func(head block.Ref) bool { return head == block.Ref{} }))
 	hasUnmerged := slices.ContainsFunc(r.files, (*logFile).hasUnmerged)
+	// A successor with a hole cannot look up a head of format 1. A later head or a block of the log descends from it, and stands for it.
+	dottedHeads := slices.DeleteFunc(slices.Clone(entry.heads), func(head block.Ref) bool { return head.Dot.IsLegacy() })
+	areDottedHeadsMerged := areHolesMerged
+	if !areDottedHeadsMerged && !hasUnmerged && len(dottedHeads) > 0 && err == nil {
+		areDottedHeadsMerged, err = successor.AreMerged(dottedHeads)
+	}
 	// An unmerged block has lost an ancestor, unless that is in a hole, whose effects the index has supplied.
-	isLoss := areHolesMerged && hasUnmerged && (entry.hasHeads || len(r.indexes) == 0 || hasSkippedDamage) || !areHolesMerged && (hasSkippedDamage || len(r.indexes) == 0)
+	isLoss := areHolesMerged && hasUnmerged && (entry.hasHeads || len(r.indexes) == 0 || hasSkippedDamage) || !areDottedHeadsMerged && (hasSkippedDamage || len(r.indexes) == 0)
 	if isLoss && !r.isLeftover && !entry.wasCarried && err == nil {
 		err = successor.RecordLoss(blockCount)
 	}
@@ -155,7 +167,16 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, has
 	for _, tables := range r.indexes {
 		paths = append(paths, tables.Path)
 	}
-	hasSkippedDamage, readError := state.VisitIntactVersions(fileSystem, paths, func(version state.IntactVersion) bool {
+	purgeTimeLimit, err := readPurgeTimeLimit(fileSystem, paths)
+	if err != nil {
+		return 0, false, err
+	}
+	layers := layout.Directory{FS: fileSystem, Path: r.directory.Join(layout.LayerDirectoryName)}
+	hasSkippedDamage, readError := state.VisitIntactVersions(layers, paths, r.set.successor.FindContent, func(version state.IntactVersion) bool {
+		// A superseded value that awaits its collection can outlast every other trace of a purged key.
+		if version.HasLostEntry && version.Version.Time < purgeTimeLimit {
+			return true
+		}
 		version.Author, version.Value, version.Names.Names = bytes.Clone(version.Author), bytes.Clone(version.Value), slices.Clone(version.Names.Names)
 		batch, batchBytes = append(batch, version), batchBytes+len(version.Value)+len(version.Names.Names)
 		if len(batch) == maxVersionBatch || batchBytes >= pack.TargetBytes {
@@ -167,4 +188,15 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, has
 		err = commitBatch()
 	}
 	return carriedCount, hasSkippedDamage, err
+}
+
+// readPurgeTimeLimit returns the greatest intact time limit of the purges that the indexes at paths have merged.
+func readPurgeTimeLimit(fileSystem vfs.FS, paths []string) (timeLimit uint64, err error) {
+	entries := index.NewIntactIterator(fileSystem, paths, []byte(keyspace.Purges))
+	for entries.Next() {
+		for _, value := range entries.AllValues {
+			timeLimit = max(timeLimit, frontier.ReadPurges(codec.NewReader(value)).Claims.GetTimeLimit())
+		}
+	}
+	return timeLimit, entries.Close()
 }

@@ -21,7 +21,7 @@ var (
 	logEntry   = regexp.MustCompile(`^(log|copies(\.\d+)?|salvage|orphans|unreadable|staged-copy)$`)
 	indexEntry = regexp.MustCompile(`^index(\.\d+|\.retained-\d+)?$`)
 	cacheEntry = regexp.MustCompile(`^values(\.\d+)?(\.replaced)?$`)
-	otherEntry = regexp.MustCompile(`^(own-staged|HOLES|REBUILD(\.ingest|\.done)?|(index|copies)(\.\d+)?\.replaced)$`)
+	otherEntry = regexp.MustCompile(`^(own-staged|layers|HOLES|REBUILD(\.ingest|\.done)?|(index|copies)(\.\d+)?\.replaced)$`)
 	// interruptedEntry shows that an earlier release has not finished a rebuild.
 	interruptedEntry = regexp.MustCompile(`^(salvage|REBUILD(\.ingest|\.done)?)$`)
 )

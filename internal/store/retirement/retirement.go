@@ -49,6 +49,8 @@ type Successor interface {
 	Carry(p *pack.Pack) (carriedCount int, err error)
 	// CarryVersions is Carry for the versions of an index.
 	CarryVersions(versions []state.IntactVersion) (carriedCount int, err error)
+	// FindContent reads a version that is live or whose block is stored.
+	FindContent(version state.KeyVersion) (state.Content, error)
 	// CarryJournal is Carry for the unmerged blocks of the journal, durably.
 	CarryJournal() error
 	// AddPrunedIDs durably records that the merged blocks include ids.

@@ -302,6 +302,9 @@ func (r *retiredStore) removeSafeFiles() (err error) {
 			err = errors.Join(err, removeError)
 			return removeError == nil
 		})
+		if directories := r.listStateDirectories(); len(r.indexes) == 0 && len(directories) > 0 {
+			err = errors.Join(err, directories[0].RemoveAll())
+		}
 	}
 	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasStagedCopies() || r.hasUnlistedFiles {
 		return err
@@ -321,12 +324,20 @@ func (r *retiredStore) removeSafeFiles() (err error) {
 	return nil
 }
 
+// listStateDirectories returns the remaining indexes, and the directory of their layer files.
+func (r *retiredStore) listStateDirectories() []layout.Directory {
+	if !slices.Contains(r.entries, layout.LayerDirectoryName) {
+		return r.indexes
+	}
+	return append(slices.Clone(r.indexes), r.directory.GetChild(layout.LayerDirectoryName))
+}
+
 // measureFiles omits the files that it cannot list or inspect.
 func (r *retiredStore) measureFiles() (byteCount int64) {
 	for _, file := range r.files {
 		byteCount += file.getSize()
 	}
-	for _, tables := range r.indexes {
+	for _, tables := range r.listStateDirectories() {
 		totalBytes, _ := tables.MeasureFiles()
 		byteCount += totalBytes
 	}

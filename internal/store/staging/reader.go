@@ -19,6 +19,8 @@ type Reader struct {
 	FindParent func(ref block.Ref) (position uint64, found bool, err error)
 	// HasHole keeps the sweep from merging a block of format 1, which the hole may have.
 	HasHole bool
+	// IsUndecided keeps the sweep from merging block index of p, although its parents are merged.
+	IsUndecided func(p *pack.Pack, index int) (bool, error)
 }
 
 // Contains reports whether a block is staged, other than in a pack from before a state merge.

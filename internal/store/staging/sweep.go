@@ -90,6 +90,11 @@ func (s *Sweeper) promote(a *Area, reader Reader, number, end uint64, counters *
 				return nil, nil, err
 			}
 		} else if (!reader.HasHole || !p.Dots[i].IsLegacy()) && !slices.ContainsFunc(p.Parents(index), func(parent uint16) bool { return !isMerged[parent] }) {
+			if isUndecided, err := reader.IsUndecided(p, index); err != nil {
+				return nil, nil, err
+			} else if isUndecided {
+				continue
+			}
 			positions[i], isMerged[i], ready[index], state.merged[index] = nextPosition, true, true, 1
 			nextPosition++
 		}

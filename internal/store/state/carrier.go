@@ -45,13 +45,59 @@ func MakeOutcomeKey(position uint64) string {
 }
 
 // makeCarriedVersionKey has a hash of key, since the entry outlasts an erasure of that key.
-func makeCarriedVersionKey(key []byte, version block.Version) string {
-	return string(binary.BigEndian.AppendUint64(version.Append([]byte(keyspace.CarriedVersion)), xxhash.Sum64(key)))
+func makeCarriedVersionKey(prefix string, key []byte, version block.Version) string {
+	return string(binary.BigEndian.AppendUint64(version.Append([]byte(prefix)), xxhash.Sum64(key)))
 }
 
-// MakeCarriedVersionMutation returns the mutation that makes position the result of FindCarrierPosition.
-func MakeCarriedVersionMutation(key []byte, version block.Version, position uint64) mergelog.Mutation {
-	return mergelog.Mutation{Key: makeCarriedVersionKey(key, version), Value: codec.AppendUints(nil, position)}
+// FindRepeatingCarriers returns the dots of the last carriers that have found a version of key live or superseded.
+func (d *DB) FindRepeatingCarriers(key []byte, version block.Version) (dots []block.Dot, err error) {
+	value, err := d.GetLatest(makeCarriedVersionKey(keyspace.RepeatedVersion, key, version))
+	for reader := codec.NewReader(value); reader.Len() > 0; {
+		dots = append(dots, block.ReadDot(reader))
+	}
+	return dots, err
+}
+
+// AppendRepeatingCarrier appends the mutations that add content, which has outcomes, to the results of FindRepeatingCarriers.
+func (d *DB) AppendRepeatingCarrier(mutations []mergelog.Mutation, content *block.Block, outcomes CarryOutcomes) ([]mergelog.Mutation, error) {
+	for i, operation := range content.Operations {
+		if !content.IsCarrier() || content.Origin.IsAncestor || outcomes.Get(i) == OutcomeAdded {
+			continue
+		}
+		version := content.GetVersion(i, nil)
+		dots, err := d.FindRepeatingCarriers(operation.Key, version)
+		if err != nil {
+			return nil, err
+		}
+		value := content.Dot.Append(nil)
+		for _, dot := range dots[:min(len(dots), block.MaxWitnessCount/2)] {
+			value = dot.Append(value)
+		}
+		mutations = append(mutations, mergelog.Mutation{Key: makeCarriedVersionKey(keyspace.RepeatedVersion, operation.Key, version), Value: value})
+	}
+	return mutations, nil
+}
+
+// Carrier locates the carrier of a version. Its Dot outlasts the block, as a witness.
+type Carrier struct {
+	Position uint64
+	Dot      block.Dot
+}
+
+// MakeCarriedVersionMutation returns the mutation that makes carrier the result of FindCarrier.
+func MakeCarriedVersionMutation(key []byte, version block.Version, carrier Carrier) mergelog.Mutation {
+	return mergelog.Mutation{Key: makeCarriedVersionKey(keyspace.CarriedVersion, key, version), Value: carrier.Dot.Append(codec.AppendUints(nil, carrier.Position))}
+}
+
+// MakeSkippedVersionMutation returns the mutation that makes IsSkippedVersion hold.
+func MakeSkippedVersionMutation(key []byte, version block.Version) mergelog.Mutation {
+	return mergelog.Mutation{Key: makeCarriedVersionKey(keyspace.SkippedVersion, key, version), Value: keyspace.Present}
+}
+
+// IsSkippedVersion reports whether the count of a version's original may be false, and a peer has proved that version superseded.
+func (d *DB) IsSkippedVersion(key []byte, version block.Version) (bool, error) {
+	value, err := d.GetLatest(makeCarriedVersionKey(keyspace.SkippedVersion, key, version))
+	return value != nil, err
 }
 
 func makeCarriedBlockKey(hashPrefix uint64) string {
@@ -76,7 +122,7 @@ func (d *DB) HasCarrier(hashPrefix uint64) (bool, error) {
 func (o CarryOutcomes) AppendMutations(mutations []mergelog.Mutation, content *block.Block, position uint64) []mergelog.Mutation {
 	for i := range content.Operations {
 		if content.IsCarrier() && o.Get(i) == OutcomeAdded {
-			mutations = append(mutations, MakeCarriedVersionMutation(content.Operations[i].Key, content.GetVersion(i, nil), position))
+			mutations = append(mutations, MakeCarriedVersionMutation(content.Operations[i].Key, content.GetVersion(i, nil), Carrier{position, content.Dot}))
 		}
 	}
 	if slices.ContainsFunc(o, func(outcome byte) bool { return CarryOutcome(outcome) != OutcomeAdded }) {
@@ -171,6 +217,13 @@ func (d *DB) ReadCarriedOrigins() (origins CarriedOrigins, err error) {
 // FindCarrierPosition returns the log position of the carrier that has added a version of key. It may be in a hole, or not yet durable.
 // Without one, it returns that of the first filled carrier of the version, whose fill may have been dropped.
 func (d *DB) FindCarrierPosition(key []byte, version block.Version) (position uint64, found bool, err error) {
-	value, err := d.GetLatest(makeCarriedVersionKey(key, version))
-	return codec.NewReader(value).Uint(), value != nil, err
+	carrier, found, err := d.FindCarrier(key, version)
+	return carrier.Position, found, err
+}
+
+// FindCarrier is FindCarrierPosition with the dot of that carrier.
+func (d *DB) FindCarrier(key []byte, version block.Version) (_ Carrier, found bool, err error) {
+	value, err := d.GetLatest(makeCarriedVersionKey(keyspace.CarriedVersion, key, version))
+	reader := codec.NewReader(value)
+	return Carrier{Position: reader.Uint(), Dot: block.ReadDot(reader)}, value != nil, err
 }

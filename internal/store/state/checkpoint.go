@@ -144,7 +144,7 @@ func (d *DB) writeNames(run *index.Run, table *Memtable) {
 	writer, set := NameWriter{Run: run}, NameSet{}
 	for _, keyIndex := range order {
 		set.Names = table.appendNames(set.Names[:0], int(keyIndex), math.MaxUint64)
-		set.sortNames()
+		set.Sort()
 		writer.Put(keys.getKey(keyIndex), set)
 	}
 }

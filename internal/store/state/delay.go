@@ -62,7 +62,7 @@ func (c *Scanner) readCachedContent(version block.Version) (Content, bool) {
 	return content, found
 }
 
-// liveSet has a bit for each operation in a range of the log that was live when the set was built. Operations may share a bit.
+// liveSet has a bit for each operation in a range of the log that was live, or the base of a live edit, when the set was built. Operations may share a bit.
 //
 // It uses only the checkpointed state, since a damaged log may be cut back to the checkpoint, which makes older versions live again.
 type liveSet struct {
@@ -116,7 +116,11 @@ func (d *DB) buildLiveSet(positions mergelog.Range) liveSet {
 	live.bits = make([]byte, max(1, d.options.ValueRunBytes/runBytesPerLiveByte))
 	valid, remainingCount := iterator.First(), maxEntriesPerBlock*positions.Len()
 	for ; valid && remainingCount > 0 && len(iterator.Value()) > 0; valid, remainingCount = iterator.Next(), remainingCount-1 {
-		if entry := DecodeEntry(iterator.Key(), iterator.Value()); positions.Contains(entry.Position) {
+		entry := DecodeEntry(iterator.Key(), iterator.Value())
+		if base, hasBase := entry.Reference.GetBase(); hasBase {
+			entry = makeBaseEntry(base)
+		}
+		if positions.Contains(entry.Position) {
 			index, mask := live.locateBit(entry.Position, int(entry.Operation))
 			live.bits[index] |= mask
 		}
@@ -127,11 +131,12 @@ func (d *DB) buildLiveSet(positions mergelog.Range) liveSet {
 	return live
 }
 
+// hasScannerBelow reports whether a scan shows an earlier state than that at log position end.
 func (d *DB) hasScannerBelow(end uint64) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for scanner := range d.scanners {
-		if scanner.end < end {
+		if scanner.end < end || scanner.generation != d.generation {
 			return true
 		}
 	}

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -21,12 +23,14 @@ type Entry struct {
 	Deleted     bool
 	// Purged, which implies Deleted, makes the entry the marker of a purge. It has no content, and no read shows it.
 	Purged bool
+	// Reference locates the content of an installed version in layer files, unless it is empty or void.
+	Reference layerset.Reference
 }
 
-// purgedBit follows Entry.Deleted and Entry.Operation in one number.
-const purgedBit = 1 << 17
+// purgedBit follows Entry.Deleted and Entry.Operation in one number. referenceBit says that a Reference follows that number.
+const purgedBit, referenceBit = 1 << 17, 1 << 18
 
-// IsInstalled reports whether a state merge brought the version. Its content is then only in the index, and Position is the Stamp of a hole.
+// IsInstalled reports whether a state merge brought the version. Its content is then in the index or in layer files, and Position is the Stamp of a hole.
 func (e Entry) IsInstalled() bool { return e.Operation == InstalledOperation }
 
 // AppendValue appends the value of the version's key in keyspace.State.
@@ -38,7 +42,11 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 	if e.Purged {
 		operation |= purgedBit
 	}
-	buffer = codec.AppendUints(buffer, e.Position, operation)
+	if e.Reference == "" {
+		buffer = codec.AppendUints(buffer, e.Position, operation)
+	} else {
+		buffer = append(codec.AppendUints(buffer, e.Position, operation|referenceBit, uint64(len(e.Reference))), e.Reference...)
+	}
 	if e.Dot.IsLegacy() {
 		return buffer
 	}
@@ -53,7 +61,20 @@ func DecodeEntry(versionKey, value []byte) Entry {
 	reader := codec.NewReader(value)
 	position, operation := reader.Uint(), reader.Uint()
 	version := block.DecodeVersion(versionKey[len(versionKey)-block.VersionBytes:])
-	return Entry{version, block.ReadDot(reader), block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1, operation&purgedBit != 0}
+	var reference layerset.Reference
+	if operation&referenceBit != 0 {
+		reference = layerset.Reference(reader.Bytes())
+	}
+	return Entry{version, block.ReadDot(reader), block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1, operation&purgedBit != 0, reference}
+}
+
+// MakeBase returns what an edit of e keeps of it.
+func (e Entry) MakeBase() layerset.Base {
+	return layerset.Base{Version: e.Version, Position: e.Position, Operation: e.Operation}
+}
+
+func makeBaseEntry(base layerset.Base) Entry {
+	return Entry{Version: base.Version, Position: base.Position, Operation: base.Operation}
 }
 
 // Content is what a version wrote. Its slices must not be modified.
@@ -66,8 +87,12 @@ func (c Content) AppendValue(buffer []byte) []byte {
 	return append(codec.AppendBytes(buffer, c.Author), c.Value...)
 }
 
-func decodeContent(encoded []byte) Content {
-	reader := codec.NewReader(encoded)
+// fetchedPrefix precedes a value of PutValues, whose version may never get an entry. It is an overlong varint, so no other value starts with it.
+var fetchedPrefix = []byte{0x80, 0}
+
+// DecodeContent reverses Content.AppendValue.
+func DecodeContent(encoded []byte) Content {
+	reader := codec.NewReader(bytes.TrimPrefix(encoded, fetchedPrefix))
 	return Content{Author: reader.Bytes(), Value: reader.Rest()}
 }
 

@@ -23,7 +23,7 @@ func (r *NameReader) FindKeyAfter(key []byte) []byte {
 	return next
 }
 
-// Forget removes all but the newest KeptNameCount names of key, and raises its floor to the greatest removed one. It keeps the names
+// Forget removes the names and groups of key that ReadNewest omits, and raises its floor to cover them. It keeps the names
 // of entries, which the key has in the view of names. Without any entry it removes the floor too. It returns the number of changes.
 func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry) (changeCount int) {
 	newest := names.ReadNewest(key)
@@ -48,12 +48,13 @@ func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry) (cha
 		changeCount++
 	}
 	for ; names.isAtKey(isValid); isValid = names.iterator.Next() {
-		_, name := decodeNameKey(names.iterator.Key())
-		if len(entries) > 0 && name.Compare(newest.Names[0]) >= 0 {
-			break
+		kind, name := decodeNameKey(names.iterator.Key())
+		isKept := len(newest.Groups) > 0 && name.Time >= newest.Groups[0].EndTime
+		if kind == kindName {
+			isKept = newest.Contains(name) || slices.ContainsFunc(entries, func(entry Entry) bool { return MakeName(entry.Version) == name })
 		}
-		if !slices.ContainsFunc(entries, func(entry Entry) bool { return MakeName(entry.Version) == name }) {
-			w.putKey(key, kindName, name, nil)
+		if len(entries) == 0 || !isKept {
+			w.putKey(key, kind, name, nil)
 			changeCount++
 		}
 	}

@@ -2,7 +2,9 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
@@ -55,15 +58,63 @@ type IntactVersion struct {
 	Entry
 	Content
 	Key []byte
-	// Names has the newest intact names of Key. It is valid only during the visit.
+	// Names has the newest intact names of Key. It and Content are valid only during the visit.
 	Names NameSet
 	// HasLostEntry says that damage has destroyed all of Entry but Version.
 	HasLostEntry bool
+	// unnamed has the ascending hashes of PutUnnamedVersions.
+	unnamed []uint64
+}
+
+// HasSuperseded reports whether the index of v has superseded another version of its key.
+func (v *IntactVersion) HasSuperseded(version block.Version) bool {
+	_, isUnnamed := slices.BinarySearch(v.unnamed, HashVersion(v.Key, version))
+	return isUnnamed || v.Names.Contains(MakeName(version))
+}
+
+// The rows of PutUnnamedVersions have a stamp, a writer and a number in their keys.
+const unnamedKeyBytes, unnamedRowBytes = 1 + 3*8, 8 << 10
+
+// PutUnnamedVersions records versions whose blocks are in the log, and which an installation has removed without a name. A successor
+// that merges those blocks would show them again. hashes has 8 bytes of HashVersion for each, and holeKey is a key of keyspace.HoleIndex.
+func PutUnnamedVersions(run *index.Run, holeKey string, hashes []byte) {
+	for offset := 0; offset < len(hashes); offset += unnamedRowBytes {
+		run.Put(binary.BigEndian.AppendUint64([]byte(holeKey), uint64(offset)), hashes[offset:min(len(hashes), offset+unnamedRowBytes)])
+	}
+}
+
+func readUnnamedVersions(fileSystem vfs.FS, directories []string) (hashes []uint64, err error) {
+	entries := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.HoleIndex})
+	for entries.Next() {
+		for row := entries.Value; len(entries.Key) == unnamedKeyBytes && len(row) >= 8; row = row[8:] {
+			hashes = append(hashes, binary.BigEndian.Uint64(row))
+		}
+	}
+	slices.Sort(hashes)
+	return hashes, entries.Close()
 }
 
 // VisitIntactVersions calls visit, in the order of keys and versions, for each version of the closed indexes in directories whose value
 // is intact and which no intact entry or name supersedes, until visit returns false. It omits the markers of purges.
-func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(IntactVersion) bool) (hasSkippedDamage bool, err error) {
+// findBase supplies the base of an edit in layerDirectory that the indexes lack, since it was still in the log.
+func VisitIntactVersions(layerDirectory layout.Directory, directories []string, findBase func(KeyVersion) (Content, error),
+	visit func(IntactVersion) bool,
+) (hasSkippedDamage bool, err error) {
+	unnamed, err := readUnnamedVersions(layerDirectory.FS, directories)
+	if err != nil {
+		return false, err
+	}
+	set, err := layerset.OpenIntact(layerDirectory, directories)
+	if err != nil {
+		return false, err
+	}
+	defer set.Close()
+	fileSystem, layers := layerDirectory.FS, intactLayers{reader: set.NewReader(), findBase: findBase}
+	defer layers.reader.Close()
+	if !set.IsEmpty() {
+		layers.values = index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})
+		defer func() { err = errors.Join(err, layers.values.Close()) }()
+	}
 	entries := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.State})
 	values := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})
 	names := intactNames{iterator: index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Names})}
@@ -73,15 +124,24 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 		usesValue := hasValue && (!usesEntry || bytes.Equal(entries.Key[1:], values.Key[1:]))
 		var version IntactVersion
 		if usesValue {
-			version = IntactVersion{Entry: DecodeEntry(values.Key, nil), Content: decodeContent(values.Value), Key: keyspace.AppendUserKey(nil, values.Key), HasLostEntry: !usesEntry}
+			version = IntactVersion{Entry: DecodeEntry(values.Key, nil), Content: DecodeContent(values.Value), Key: keyspace.AppendUserKey(nil, values.Key), HasLostEntry: !usesEntry}
 		}
 		if usesEntry {
 			version.Entry, version.Key = DecodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
 		}
 		isSuperseded := usesEntry && entries.IsDeleted || usesValue && values.IsDeleted
+		hasContent := usesValue
+		if !usesValue && version.Reference != "" && !isSuperseded {
+			hasContent = layers.readContent(&version)
+			hasSkippedDamage = hasSkippedDamage || !hasContent
+		}
 		// Without its entry, an empty value may be that of a tombstone.
-		if isIntact := version.Deleted || usesValue && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
-			if version.Names = names.read(version.Key); !version.Names.Contains(MakeName(version.Version)) {
+		if isIntact := version.Deleted || hasContent && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
+			version.Names, version.unnamed = names.read(version.Key), unnamed
+			// A value outlasts its entry, or an installation that has failed, until a Collection.
+			name := MakeName(version.Version)
+			isUncollected := !usesEntry && (name.Compare(version.Names.Floor) <= 0 || bytes.HasPrefix(values.Value, fetchedPrefix))
+			if !isUncollected && !version.Names.Contains(name) {
 				more = visit(version)
 			}
 		}
@@ -92,7 +152,45 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 			hasValue = values.Next()
 		}
 	}
-	return entries.HasSkippedDamage || values.HasSkippedDamage, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
+	return hasSkippedDamage || entries.HasSkippedDamage || values.HasSkippedDamage, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
+}
+
+// intactLayers reads the values that a closed index has left in layer files, in ascending order of keys.
+type intactLayers struct {
+	reader   *layerset.Reader
+	findBase func(KeyVersion) (Content, error)
+	// values is at the first value after bases, unless isAtEnd. It is nil if there is no file.
+	values  *index.IntactIterator
+	isAtEnd bool
+	// bases are the values that the index has for the key with prefix, up to maxIntactBaseBytes.
+	prefix []byte
+	bases  map[block.Version][]byte
+}
+
+const maxIntactBaseBytes = 16 << 20
+
+func (l *intactLayers) readBase(key []byte, base layerset.Base) ([]byte, error) {
+	if prefix := keyspace.AppendKeyName(nil, keyspace.Value, key); !bytes.Equal(prefix, l.prefix) {
+		l.prefix, l.bases = prefix, make(map[block.Version][]byte)
+		for byteCount := 0; !l.isAtEnd && (bytes.Compare(l.values.Key, prefix) < 0 || bytes.HasPrefix(l.values.Key, prefix)); l.isAtEnd = !l.values.Next() {
+			if bytes.HasPrefix(l.values.Key, prefix) && len(l.values.Value) > 0 && byteCount < maxIntactBaseBytes {
+				l.bases[DecodeEntry(l.values.Key, nil).Version], byteCount = l.values.Value, byteCount+len(l.values.Value)
+			}
+		}
+	}
+	if encoded, found := l.bases[base.Version]; found {
+		return DecodeContent(encoded).Value, nil
+	}
+	content, err := l.findBase(KeyVersion{key, base.Version})
+	return content.Value, err
+}
+
+// readContent sets the content of version, and reports whether it could.
+func (l *intactLayers) readContent(version *IntactVersion) bool {
+	var err error
+	version.Author, version.Value, err = l.reader.Read(version.Key, version.Version, version.Reference,
+		func(base layerset.Base) ([]byte, error) { return l.readBase(version.Key, base) })
+	return err == nil
 }
 
 // intactNames reads the intact names of ascending keys.
@@ -112,10 +210,14 @@ func (n *intactNames) read(key []byte) NameSet {
 	if bytes.Equal(prefix, n.prefix) {
 		return n.set
 	}
-	n.prefix, n.set.Names = prefix, n.set.Names[:0]
+	n.prefix, n.set = prefix, NameSet{Names: n.set.Names[:0]}
 	for ; n.isValid && (bytes.Compare(n.iterator.Key, prefix) < 0 || bytes.HasPrefix(n.iterator.Key, prefix)); n.isValid = n.iterator.Next() {
-		if kind, name := decodeNameKey(n.iterator.Key); kind == kindName && bytes.HasPrefix(n.iterator.Key, prefix) {
+		switch kind, name := decodeNameKey(n.iterator.Key); {
+		case !bytes.HasPrefix(n.iterator.Key, prefix):
+		case kind == kindName:
 			n.set.Names = append(n.set.Names[max(0, len(n.set.Names)+1-maxIntactNames):], name)
+		case kind == kindFloor:
+			n.set.RaiseFloor(name)
 		}
 	}
 	return n.set

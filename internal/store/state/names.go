@@ -5,68 +5,31 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/names"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // KeptNameCount is how many of the newest names of a key a replica keeps when it forgets names, and sends in a snapshot.
-const KeptNameCount = 16
+const KeptNameCount = names.KeptCount
 
-// Name identifies a superseded version among those of its key. The zero Name precedes that of every version.
-type Name struct {
-	Time uint64
-	// Check is the first 4 bytes of the version's hash prefix.
-	Check uint32
-}
+// These types of package names describe superseded versions.
+type (
+	// Name identifies a superseded version among those of its key.
+	Name = names.Name
+	// NameSet describes the superseded versions of one key.
+	NameSet = names.Set
+)
 
 // MakeName returns the name of version.
-func MakeName(version block.Version) Name {
-	return Name{version.Time, uint32(version.HashPrefix >> 32)}
-}
-
-// Compare orders names like their versions.
-func (n Name) Compare(other Name) int {
-	return cmp.Or(cmp.Compare(n.Time, other.Time), cmp.Compare(n.Check, other.Check))
-}
-
-// NameSet describes the superseded versions of one key.
-type NameSet struct {
-	// Names ascend.
-	Names []Name
-	// Floor is the greatest name that may be missing from Names, or zero.
-	Floor Name
-}
-
-// Contains reports whether s has name.
-func (s *NameSet) Contains(name Name) bool {
-	_, found := slices.BinarySearchFunc(s.Names, name, Name.Compare)
-	return found
-}
-
-// Add replaces Names with a list that has name.
-func (s *NameSet) Add(name Name) {
-	s.Names = append(slices.Clone(s.Names), name)
-	s.sortNames()
-}
-
-// RaiseFloor sets Floor to floor if that is greater.
-func (s *NameSet) RaiseFloor(floor Name) {
-	if floor.Compare(s.Floor) > 0 {
-		s.Floor = floor
-	}
-}
-
-// sortNames restores the order of Names, and removes duplicates.
-func (s *NameSet) sortNames() {
-	slices.SortFunc(s.Names, Name.Compare)
-	s.Names = slices.Compact(s.Names)
-}
+func MakeName(version block.Version) Name { return names.Make(version) }
 
 // RemoveNamed removes, in place, the versions for which isNamed holds from entries, which descend. A name is valid only below
 // the greatest entry, so that one stays. At block.MaxTime, where a successor may be less, the greatest unnamed one does.
@@ -85,12 +48,13 @@ func RemoveNamed(entries []Entry, isNamed func(block.Version) bool) (kept []Entr
 	return kept, removed
 }
 
-// A key of keyspace.Names has no value, so every write of one is blind, and the floor of a key is the greatest stored one.
-// Its suffix is a name whose first byte, which no time uses, is the kind. So the floors of a key precede its names.
+// A key of keyspace.Names determines its value, so every write of one is blind, and the floor of a key is the greatest stored one.
+// Its suffix is a name whose first byte, which no time uses, is the kind. So the floors of a key precede its names, and those its groups.
+// Only a group has a value, its short names. Its suffix has its EndTime and a checksum of that value.
 const (
-	kindFloor, kindName = 0, 1
-	nameBytes           = 12
-	kindShift           = 56
+	kindFloor, kindName, kindGroup = 0, 1, 2
+	nameBytes                      = 12
+	kindShift                      = 56
 )
 
 func appendNameKey(buffer, key []byte, kind uint64, name Name) []byte {
@@ -101,13 +65,13 @@ func appendNameKey(buffer, key []byte, kind uint64, name Name) []byte {
 func decodeNameKey(indexKey []byte) (kind uint64, name Name) {
 	suffix := indexKey[len(indexKey)-nameBytes:]
 	time := binary.BigEndian.Uint64(suffix)
-	return time >> kindShift, Name{time & (1<<kindShift - 1), binary.BigEndian.Uint32(suffix[8:])}
+	return time >> kindShift, Name{Time: time & (1<<kindShift - 1), Check: binary.BigEndian.Uint32(suffix[8:])}
 }
 
 // NameWriter adds names and floors to a run.
 type NameWriter struct {
-	Run      *index.Run
-	indexKey []byte
+	Run             *index.Run
+	indexKey, value []byte
 }
 
 // Put joins set with what the index has for key. The keys of successive calls ascend.
@@ -118,6 +82,21 @@ func (w *NameWriter) Put(key []byte, set NameSet) {
 	for _, name := range set.Names {
 		w.putKey(key, kindName, name, keyspace.Present)
 	}
+	groups := set.Groups
+	if len(groups) > 1 {
+		groups = slices.SortedFunc(slices.Values(groups), func(a, b names.Group) int { return w.encodeGroup(a).Compare(w.encodeGroup(b)) })
+		groups = slices.CompactFunc(groups, func(a, b names.Group) bool { return w.encodeGroup(a) == w.encodeGroup(b) })
+	}
+	for _, group := range groups {
+		suffix := w.encodeGroup(group)
+		w.putKey(key, kindGroup, suffix, w.value)
+	}
+}
+
+// encodeGroup sets value to that of group, and returns the suffix of its key.
+func (w *NameWriter) encodeGroup(group names.Group) Name {
+	w.value = names.AppendShorts(w.value[:0], group.Shorts)
+	return Name{Time: group.EndTime, Check: crc32.ChecksumIEEE(w.value)}
 }
 
 func (w *NameWriter) putKey(key []byte, kind uint64, name Name, value []byte) {
@@ -181,7 +160,7 @@ func (r *NameReader) selectKey(key []byte) {
 		}
 	}
 	r.db.mutex.RUnlock()
-	r.recent.sortNames()
+	r.recent.Sort()
 }
 
 // isAtKey takes the result of a move of the iterator, and reports whether that has reached an entry of the selected key.
@@ -219,7 +198,30 @@ func (r *NameReader) FindFloor(key []byte) (floor Name) {
 	return floor
 }
 
-// ReadNewest returns the newest KeptNameCount names of key, and a floor that covers the others. The result is valid until the next call.
+// MatchesShort reports whether a group of key may have name.
+func (r *NameReader) MatchesShort(key []byte, name Name) bool {
+	r.selectKey(key)
+	r.indexKey = appendNameKey(r.indexKey[:0], key, kindGroup, Name{Time: name.Time})
+	set := NameSet{Groups: r.appendGroups(nil, r.iterator.SeekGE(r.indexKey))}
+	return set.MatchesShort(name)
+}
+
+// MayHaveLost reports whether the view may have superseded a version of key without having its name in full.
+func (r *NameReader) MayHaveLost(key []byte, name Name) bool {
+	return name.Compare(r.FindFloor(key)) <= 0 || r.MatchesShort(key, name)
+}
+
+// appendGroups takes the result of a move to the first group of the selected key, or past that key.
+func (r *NameReader) appendGroups(groups []names.Group, isValid bool) []names.Group {
+	for ; r.isAtKey(isValid); isValid = r.iterator.Next() {
+		_, suffix := decodeNameKey(r.iterator.Key())
+		value, err := r.iterator.ValueAndErr()
+		groups, r.err = append(groups, names.Group{EndTime: suffix.Time, Shorts: names.ReadShorts(nil, value)}), cmp.Or(r.err, err)
+	}
+	return groups
+}
+
+// ReadNewest returns the newest KeptNameCount names of key with the groups among them, and a floor that covers the others. The result is valid until the next call.
 func (r *NameReader) ReadNewest(key []byte) NameSet {
 	// A replica that never prunes has any number of names of a key, and a backward step costs several forward ones.
 	const maxForwardSteps = 8 * KeptNameCount
@@ -228,21 +230,24 @@ func (r *NameReader) ReadNewest(key []byte) NameSet {
 	set.Names = append(set.Names[:0], r.recent.Names[max(0, len(r.recent.Names)-KeptNameCount-1):]...)
 	readNames := func(isValid bool, move func() bool, maxCount int) (isComplete bool) {
 		for ; r.isAtKey(isValid) && maxCount > 0; isValid, maxCount = move(), maxCount-1 {
-			_, name := decodeNameKey(r.iterator.Key())
+			kind, name := decodeNameKey(r.iterator.Key())
+			if kind != kindName {
+				break
+			}
 			set.Names = append(set.Names, name)
 		}
 		return maxCount > 0
 	}
-	if !readNames(r.iterator.Valid(), r.iterator.Next, maxForwardSteps) {
-		r.indexKey = appendNameKey(r.indexKey[:0], key, kindName+1, Name{})
+	if readNames(r.iterator.Valid(), r.iterator.Next, maxForwardSteps) {
+		set.Groups = r.appendGroups(set.Groups[:0], r.iterator.Valid())
+	} else {
+		r.indexKey = appendNameKey(r.indexKey[:0], key, kindGroup, Name{})
+		set.Groups = r.appendGroups(set.Groups[:0], r.iterator.SeekGE(r.indexKey))
 		readNames(r.iterator.SeekLT(r.indexKey), r.iterator.Prev, KeptNameCount+1)
 	}
-	set.sortNames()
+	set.Sort()
 	newest := *set
-	if excessCount := len(set.Names) - KeptNameCount; excessCount > 0 {
-		newest.RaiseFloor(set.Names[excessCount-1])
-		newest.Names = set.Names[excessCount:]
-	}
+	newest.Trim()
 	return newest
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layerset"
 )
 
 // Pin keeps the state of one view readable. It references
@@ -28,6 +29,7 @@ type Pin struct {
 	mutex           sync.Mutex
 	// state is nil once the pin is closed. values spares a late scan the log reads for versions superseded since.
 	state, values, context, names *index.Iterator
+	layers                        *layerset.Reader
 	// recentContext has the entries of the memtables, which override those of context, in ascending order.
 	recentContext []causal.Entry
 }
@@ -36,7 +38,7 @@ type Pin struct {
 func (d *DB) NewPin(end uint64) (*Pin, error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	p := &Pin{db: d, end: end, generation: d.generation, tables: []*Memtable{d.active, d.frozen}}
+	p := &Pin{db: d, layers: d.layers.NewReader(), end: end, generation: d.generation, tables: []*Memtable{d.active, d.frozen}}
 	var stateError, valuesError, contextError, namesError error
 	p.state, stateError = d.index.NewIterator([]byte{keyspace.State})
 	p.values, valuesError = d.index.NewIterator([]byte{keyspace.Value})
@@ -100,17 +102,18 @@ func (p *Pin) NewScanner(startAfter []byte) (*Scanner, error) {
 	if p.state == nil {
 		return nil, errReleased
 	}
-	scanner, err := p.db.openScanner(nil, startAfter, func() (uint64, []*Memtable, *index.Iterator, error) {
+	scanner, err := p.db.openScanner(nil, startAfter, p.layers.Clone(), func() (uint64, []*Memtable, *index.Iterator, error) {
 		state, err := p.state.Clone(pebble.CloneOptions{})
 		return p.end, p.tables, state, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	scanner.pinnedValues, err = p.values.Clone(pebble.CloneOptions{})
+	values, err := p.values.Clone(pebble.CloneOptions{})
 	if err != nil {
 		return nil, errors.Join(err, scanner.Close())
 	}
+	scanner.earlierValues = append(scanner.earlierValues, values)
 	return scanner, nil
 }
 
@@ -132,6 +135,7 @@ func (p *Pin) NewNameReader() (*NameReader, error) {
 func (p *Pin) Close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.layers.Close()
 	var err error
 	for _, iterator := range []*index.Iterator{p.state, p.values, p.context, p.names} {
 		if iterator != nil {

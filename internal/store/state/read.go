@@ -75,11 +75,22 @@ func appendIndexedVersions(entries []Entry, iterator *index.Iterator, name []byt
 func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
 	d.acquireReadSlot()
 	defer d.releaseReadSlot()
+	if entry.Reference == "" {
+		return d.readStoredContent(key, entry)
+	}
+	layers := d.layers.NewReader()
+	defer layers.Close()
+	layers.Prefetch(entry.Reference)
+	return d.readLatestContent(layers, key, entry)
+}
+
+// readStoredContent is ReadContent for a value that is outside the layer files.
+func (d *DB) readStoredContent(key []byte, entry Entry) (Content, error) {
 	var indexError error
 	if entry.IsInstalled() || entry.Position < d.values.end.Load() {
 		var encoded []byte
 		if encoded, indexError = d.index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, key, entry.Version)); encoded != nil {
-			return decodeContent(encoded), nil
+			return DecodeContent(encoded), nil
 		}
 	}
 	if !entry.IsInstalled() {

@@ -2,13 +2,16 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/valuecache"
 )
@@ -36,11 +39,15 @@ type Scanner struct {
 	// finalValues is the values of exactly this view, which the copier sets when it reaches
 	// end. Later runs delete versions that the view shows. DB.mutex guards it.
 	finalValues *index.Iterator
-	// pinnedValues, if set, is the values as they were when the view was pinned.
-	pinnedValues *index.Iterator
-	valuePrefix  []byte
-	valueEnd     uint64
-	valueKey     []byte
+	// earlierValues are the values as they were when the view was pinned, and before the installations since the start of the scan.
+	// An installation adds one to offeredValues, which DB.mutex guards, if the scan may open values again.
+	earlierValues, offeredValues []*index.Iterator
+	valuePrefix                  []byte
+	valueEnd                     uint64
+	// valueKey is the last key that was sought in values, and previousValueKey the one before.
+	valueKey, previousValueKey []byte
+	// layers has at least the files that the view refers to, except those whose values are in values.
+	layers *layerset.Reader
 	// valueError is the first failed read of a value. Pebble clears it at the next seek, and may then report each later key as absent.
 	valueError error
 	// logReadCost counts since this scan last copied values.
@@ -65,15 +72,15 @@ type tableCursor struct {
 
 // NewScanner starts a scan of the keys that begin with prefix and are greater than startAfter.
 func (d *DB) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
-	return d.openScanner(prefix, startAfter, func() (uint64, []*Memtable, *index.Iterator, error) {
+	return d.openScanner(prefix, startAfter, d.layers.NewReader(), func() (uint64, []*Memtable, *index.Iterator, error) {
 		state, err := d.index.NewIterator(keyspace.AppendKeyPrefix(nil, keyspace.State, prefix))
 		return d.options.GetVisibleEnd(), []*Memtable{d.active, d.frozen}, state, err
 	})
 }
 
-// openScanner calls openState under DB.mutex.
-func (d *DB) openScanner(prefix, startAfter []byte, openState func() (uint64, []*Memtable, *index.Iterator, error)) (*Scanner, error) {
-	scanner := &Scanner{db: d, firstMarker: noMarkers, valuePrefix: keyspace.AppendKeyPrefix(nil, keyspace.Value, prefix)}
+// openScanner calls openState under DB.mutex. It takes over layers.
+func (d *DB) openScanner(prefix, startAfter []byte, layers *layerset.Reader, openState func() (uint64, []*Memtable, *index.Iterator, error)) (*Scanner, error) {
+	scanner := &Scanner{db: d, layers: layers, firstMarker: noMarkers, valuePrefix: keyspace.AppendKeyPrefix(nil, keyspace.Value, prefix)}
 	d.mutex.Lock()
 	end, tables, state, err := openState()
 	scanner.generation = d.generation
@@ -88,6 +95,7 @@ func (d *DB) openScanner(prefix, startAfter []byte, openState func() (uint64, []
 	}
 	d.mutex.Unlock()
 	if err != nil {
+		layers.Close()
 		return nil, err
 	}
 	for _, table := range tables {
@@ -180,8 +188,23 @@ func (c *Scanner) collectVersions() []Entry {
 }
 
 // ReadContent returns the content of a version of the current key, valid until the next call.
-// Calls must be in ascending order of key and version.
+// It is fastest in ascending order of key and version.
 func (c *Scanner) ReadContent(entry Entry) (Content, error) {
+	if entry.Reference == "" {
+		return c.readStoredContent(entry)
+	}
+	return c.db.readLayerContent(c.layers, c.key, entry, c.readStoredContent)
+}
+
+// ReadBase returns the value of a base that an edit of key, which the scanner may have passed, has in this view.
+func (c *Scanner) ReadBase(key []byte, base layerset.Base) ([]byte, error) {
+	defer func(current []byte) { c.key = current }(c.key)
+	c.key = key
+	content, err := c.readStoredContent(makeBaseEntry(base))
+	return content.Value, err
+}
+
+func (c *Scanner) readStoredContent(entry Entry) (Content, error) {
 	isIndexed := entry.IsInstalled() || entry.Position < c.valueEnd
 	if !isIndexed && entry.Position >= c.db.values.end.Load() {
 		if content, found := c.readCachedContent(entry.Version); found {
@@ -195,13 +218,13 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 	}
 	if isIndexed || entry.Position < c.valueEnd {
 		if encoded := c.readIndexedValue(entry.Version); len(encoded) > 0 {
-			return decodeContent(encoded), nil
+			return DecodeContent(encoded), nil
 		}
 	}
 	content, err := c.db.readLoggedContent(c.key, entry)
 	// Only copied values are pruned, so the copier has passed the position since advanceValues.
 	if errors.Is(err, mergelog.ErrPruned) && !isIndexed && entry.Position >= c.valueEnd && entry.Position < c.db.values.end.Load() {
-		return c.ReadContent(entry)
+		return c.readStoredContent(entry)
 	}
 	if err != nil {
 		return Content{}, errors.Join(err, c.valueError)
@@ -212,16 +235,19 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 // readIndexedValue returns nil if the version is absent or unreadable. Pebble keeps the later
 // versions of a key in separate blocks, so Iterator.Value can fail after a successful seek.
 func (c *Scanner) readIndexedValue(version block.Version) (encoded []byte) {
-	switch {
-	case c.seekValue(version):
+	if c.seekValue(version) {
 		encoded = c.values.Value()
-	case c.pinnedValues != nil && c.pinnedValues.SeekGE(c.valueKey) && bytes.Equal(c.pinnedValues.Key(), c.valueKey):
-		encoded = c.pinnedValues.Value()
+	}
+	err := c.values.Error()
+	for i := 0; i < len(c.earlierValues) && len(encoded) == 0; i++ {
+		values := c.earlierValues[i]
+		if values.SeekGE(c.valueKey) && bytes.Equal(values.Key(), c.valueKey) {
+			encoded = values.Value()
+		}
+		err = cmp.Or(err, values.Error())
 	}
 	if len(encoded) == 0 && c.valueError == nil {
-		if c.valueError = c.values.Error(); c.valueError == nil && c.pinnedValues != nil {
-			c.valueError = c.pinnedValues.Error()
-		}
+		c.valueError = err
 	}
 	return encoded
 }
@@ -254,6 +280,7 @@ func (c *Scanner) advanceValues(position uint64) error {
 	}
 	_ = c.values.Close() // A read error has already sent that read to the log.
 	c.values, c.valueEnd = values, end
+	c.earlierValues, c.offeredValues = append(c.earlierValues, c.offeredValues...), nil
 	return nil
 }
 
@@ -289,15 +316,29 @@ func (d *DB) setValueEnd(position uint64) {
 	}
 }
 
+// offerValues precedes an installation, which removes values that the open scans show.
+func (d *DB) offerValues() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for scanner := range d.scanners {
+		if scanner.end > d.values.end.Load() {
+			values, err := d.index.NewIterator(scanner.valuePrefix)
+			if err != nil {
+				return err
+			}
+			scanner.offeredValues = append(scanner.offeredValues, values)
+		}
+	}
+	return nil
+}
+
 // seekValue steps before it seeks: the version is usually next, and a seek visits every level.
 func (c *Scanner) seekValue(version block.Version) bool {
 	// With dozens of uncompacted runs, a seek costs more than this many steps.
 	const maxSteps = 64
-	c.valueKey = keyspace.AppendVersionKey(c.valueKey[:0], keyspace.Value, c.key, version)
-	for range maxSteps {
-		if !c.values.Valid() {
-			break
-		}
+	c.previousValueKey, c.valueKey = c.valueKey, keyspace.AppendVersionKey(c.previousValueKey[:0], keyspace.Value, c.key, version)
+	isAhead := bytes.Compare(c.valueKey, c.previousValueKey) >= 0
+	for stepCount := 0; isAhead && stepCount < maxSteps && c.values.Valid(); stepCount++ {
 		if comparison := bytes.Compare(c.values.Key(), c.valueKey); comparison >= 0 {
 			return comparison == 0
 		}
@@ -314,8 +355,9 @@ func (c *Scanner) Close() error {
 	c.db.mutex.Lock()
 	delete(c.db.scanners, c)
 	c.db.mutex.Unlock()
+	c.layers.Close()
 	var err error
-	for _, iterator := range []*index.Iterator{c.state, c.values, c.finalValues, c.pinnedValues} {
+	for _, iterator := range slices.Concat([]*index.Iterator{c.state, c.values, c.finalValues}, c.earlierValues, c.offeredValues) {
 		if iterator != nil {
 			err = errors.Join(err, iterator.Close())
 		}

@@ -3,6 +3,7 @@
 //
 // The effects of new records collect in a memtable, and a checkpoint moves a frozen memtable into the index.
 // Values stay in the log, and recent ones in the value cache, until the value copier has added them to the index.
+// Those that came with layers stay in the layer files, until a Collection moves them to the index.
 package state
 
 import (
@@ -14,6 +15,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/valuecache"
 )
@@ -22,6 +24,8 @@ import (
 type Options struct {
 	// GetVisibleEnd returns the length of the durable log, at which readers see the state. It must not block.
 	GetVisibleEnd func() uint64
+	// GetHoleEnd returns a log position that no hole of the durable log exceeds. It must not block.
+	GetHoleEnd func() uint64
 	// OnSkip is called when the value copier skips a damaged pack.
 	OnSkip func()
 	// ValueRunBytes is the amount of values that one run copies from the log to the index.
@@ -41,6 +45,7 @@ type DB struct {
 	index   *index.DB
 	log     *mergelog.Reader
 	cache   *valuecache.Cache
+	layers  *layerset.Set
 	// readSlots is a semaphore; see readSlotsPerCore.
 	readSlots chan struct{}
 	// logReadSlots is a semaphore of Options.LogReadCount. Its holder takes no read slot.
@@ -62,9 +67,9 @@ type DB struct {
 }
 
 // New returns a DB that is usable after Replace and LoadCopiedEnd.
-func New(indexDB *index.DB, log *mergelog.Reader, cache *valuecache.Cache, options Options) *DB {
+func New(indexDB *index.DB, log *mergelog.Reader, cache *valuecache.Cache, layers *layerset.Set, options Options) *DB {
 	return &DB{
-		options: options, index: indexDB, log: log, cache: cache, scanners: make(map[*Scanner]struct{}),
+		options: options, index: indexDB, log: log, cache: cache, layers: layers, scanners: make(map[*Scanner]struct{}),
 		readSlots:    make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0))),
 		logReadSlots: make(chan struct{}, max(1, options.LogReadCount)),
 	}

@@ -133,6 +133,23 @@ func (t *stateTable) supersede(chains *versionChains, versions []block.Version, 
 	return t.isInChain
 }
 
+// appendAdded appends the versions of key that have an entry in the table, live or superseded.
+func (t *stateTable) appendAdded(versions []block.Version, key []byte) []block.Version {
+	index := t.findKey(key, hashKey(key))
+	if index < 0 {
+		return versions
+	}
+	chains := t.chains.getElement(uint32(index))
+	for _, link := range []uint32{chains.live, chains.dead} {
+		for ; link != 0; link = t.getEntry(link).next {
+			if entry := t.getEntry(link); !entry.removal {
+				versions = append(versions, entry.version)
+			}
+		}
+	}
+	return versions
+}
+
 // keyChanges are the versions that memtables add to and remove from a key.
 type keyChanges struct {
 	added   []Entry
@@ -162,7 +179,7 @@ func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry, dot b
 	if entry.removal {
 		changes.removed = append(changes.removed, entry.version)
 	} else {
-		changes.added = append(changes.added, Entry{entry.version, dot, m.origins[entry.offset], m.base + uint64(entry.offset), entry.operation, entry.deleted, entry.purged})
+		changes.added = append(changes.added, Entry{entry.version, dot, m.origins[entry.offset], m.base + uint64(entry.offset), entry.operation, entry.deleted, entry.purged, ""})
 	}
 }
 

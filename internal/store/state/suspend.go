@@ -25,6 +25,7 @@ func (c *Scanner) Suspend() error {
 	}
 	_ = c.values.Close() // A read error has already sent that read to the log.
 	c.values = values
+	c.layers.ReleaseBuffers()
 	return nil
 }
 

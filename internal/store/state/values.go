@@ -38,6 +38,8 @@ type valueCopier struct {
 	deletions deletionSample
 	// deletedBytes is the result of GetDeletedBytes.
 	deletedBytes atomic.Int64
+	// mergerCount is 1 while an installation of layers is open, and installCount counts the calls of InstallValues.
+	mergerCount, installCount int
 	// run keeps its buffers until no copy is due.
 	run valueRun
 }
@@ -93,8 +95,9 @@ func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uin
 	}
 }
 
-// writeTo calls isLive only for a version that has merged after its removal.
-func (r *valueRun) writeTo(run *index.Run, isLive func(key []byte, version block.Version) bool) {
+// writeTo calls isLive only for a version that has merged after its removal. It does not remove a version for which isRetained holds,
+// which it calls in key order.
+func (r *valueRun) writeTo(run *index.Run, isLive, isRetained func(key []byte, version block.Version) bool) {
 	var key []byte
 	var changes []valueChange
 	for order := sortByKey(0, len(r.changes), r.getKey); len(order) > 0; {
@@ -111,14 +114,15 @@ func (r *valueRun) writeTo(run *index.Run, isLive func(key []byte, version block
 			for count < len(rest) && rest[count].version == first.version {
 				count++
 			}
-			// Such a version is live until a digest scan, if a checkpoint has separated the two.
-			if last := rest[count-1]; first.contentSize == 0 && last.contentSize > 0 && first.offset < last.offset && isLive(userKey, last.version) {
+			isKept := first.contentSize == 0 && isRetained(userKey, first.version)
+			// A version that has merged after its removal is live until a digest scan, if a checkpoint has separated the two.
+			if last := rest[count-1]; isKept || first.contentSize == 0 && last.contentSize > 0 && first.offset < last.offset && isLive(userKey, last.version) {
 				first = last
 			}
 			key = keyspace.AppendVersionKey(key[:0], keyspace.Value, userKey, first.version)
 			if first.contentSize > 0 && first.contentSize != deadContentSize {
 				run.Put(key, r.data[first.offset+first.keySize:][:first.contentSize])
-			} else if rest[count-1].contentSize == 0 || first.contentSize == 0 && r.hasCarrier {
+			} else if !isKept && (rest[count-1].contentSize == 0 || first.contentSize == 0 && r.hasCarrier) {
 				run.Put(key, nil)
 			}
 			rest = rest[count:]
@@ -138,16 +142,22 @@ func (d *DB) GetCopiedEnd() uint64 { return d.values.end.Load() }
 // GetPendingBytes estimates the uncompressed size of the log from GetCopiedEnd on.
 func (d *DB) GetPendingBytes() int64 { return d.values.pendingBytes.Load() }
 
-// InstallValues adds to run that all values below end are in the index, and calls commit, which commits run, while the copier waits.
-func (d *DB) InstallValues(run *index.Run, end uint64, commit func() error) error {
+// InstallValues calls commit while the copier waits. commit ingests run, and changes the state without a block.
+// The log then grows from previousEnd to end by a hole, which a copier that has reached previousEnd skips.
+func (d *DB) InstallValues(run *index.Run, previousEnd, end uint64, commit func(publishCopiedEnd func()) error) error {
 	d.values.mutex.Lock()
 	defer d.values.mutex.Unlock()
+	if copiedEnd := d.values.end.Load(); copiedEnd < previousEnd {
+		end = copiedEnd
+	}
 	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(end, d.values.firstSkipped.Load()))
-	return commit()
+	if err := d.offerValues(); err != nil {
+		return err
+	}
+	d.values.live = liveSet{}
+	d.values.installCount++
+	return commit(func() { d.values.end.Store(end) })
 }
-
-// SetCopiedEnd is the step of the commit function of InstallValues that follows the commit of its run.
-func (d *DB) SetCopiedEnd(end uint64) { d.values.end.Store(end) }
 
 // LoadCopiedEnd reads the position of the value copier from the index.
 func (d *DB) LoadCopiedEnd() error {
@@ -177,7 +187,9 @@ func (d *DB) CopyValues() error {
 	}
 	deletedBytes := d.estimateDeletedBytes(&d.values.run)
 	run := d.index.NewRun("values")
-	d.values.run.writeTo(run, d.mayBeLive)
+	retained := d.newRetainedValues(start)
+	d.values.run.writeTo(run, d.mayBeLive, retained.contains)
+	retained.close()
 	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(position, d.values.firstSkipped.Load()))
 	if err := run.Commit(); err != nil {
 		return err

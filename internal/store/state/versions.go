@@ -20,6 +20,11 @@ type KeyVersion struct {
 	Version block.Version
 }
 
+// Compare orders by key and then by version.
+func (v KeyVersion) Compare(other KeyVersion) int {
+	return cmp.Or(bytes.Compare(v.Key, other.Key), v.Version.Compare(other.Version))
+}
+
 // FindCommittedVersions is FindVersions including the commits that are not yet durable.
 func (d *DB) FindCommittedVersions(key []byte) ([]Entry, error) {
 	d.acquireReadSlot()
@@ -36,11 +41,14 @@ func (d *DB) FindCommittedEntries(key []byte) ([]Entry, error) {
 
 // VisitValues calls visit, in any order, with the index and the value of each of versions that it can read, until visit
 // returns false. A superseded value is there until the log is pruned. It reads the value cache, then the index in key order,
-// and then each log pack once. It returns the uncompressed size of those packs.
+// the layer files, and then each log pack once. It returns the uncompressed size of those packs.
 func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) (readBytes int) {
 	remaining := d.visitCachedValues(versions, visit)
 	if len(remaining) > 0 {
 		remaining = d.visitCopiedValues(versions, remaining, visit)
+	}
+	if len(remaining) > 0 && !d.layers.IsEmpty() {
+		remaining = d.visitLayerValues(versions, remaining, visit)
 	}
 	if len(remaining) == 0 {
 		return 0
@@ -92,7 +100,7 @@ func (d *DB) visitCopiedValues(versions []KeyVersion, indexes []int, visit func(
 		name = keyspace.AppendVersionKey(name[:0], keyspace.Value, versions[index].Key, versions[index].Version)
 		if !iterator.SeekPrefixGE(name) || !bytes.Equal(iterator.Key(), name) || len(iterator.Value()) == 0 {
 			remaining = append(remaining, index)
-		} else if !visit(index, decodeContent(iterator.Value()).Value) {
+		} else if !visit(index, DecodeContent(iterator.Value()).Value) {
 			return nil
 		}
 	}

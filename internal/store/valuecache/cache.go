@@ -45,6 +45,8 @@ func MakeName(key []byte, version block.Version) Name { return Name{key, uint16(
 type Record struct {
 	Version       block.Version
 	Author, Value []byte
+	// SuccessorCount is how many merged operations supersede the version, up to 2. A crash or a state merge can leave it too low.
+	SuccessorCount int
 }
 
 // Cache is safe for concurrent use.
@@ -60,7 +62,7 @@ type Cache struct {
 	// mutex is held from New until the end of Load.
 	mutex sync.RWMutex
 	// table is nil while there are no files.
-	table table
+	table *table
 	// files are in the order of their numbers. filesByIndex has them by the low 8 bits of those.
 	files        []*file
 	filesByIndex [256]*file
@@ -184,29 +186,32 @@ func (c *Cache) Read(reader *Reader, name Name) (Record, bool) {
 	hash := hashName(name.Key, name.Selector)
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	f, offset, size := c.locateRecord(hash)
+	f, at := c.locateRecord(hash)
 	if f == nil {
 		return Record{}, false
 	}
+	offset, size := at.getOffset(), at.getSize()
 	reader.encoded = slices.Grow(reader.encoded[:0], size)[:size]
 	if offset >= f.writtenBytes {
 		copy(reader.encoded, c.writer.records[offset-f.writtenBytes:])
 	} else if _, err := f.records.ReadAt(reader.encoded, int64(offset)); err != nil {
 		return Record{}, false
 	}
-	return f.decodeRecord(name.Key, reader.encoded, offset, &reader.body)
+	record, found := f.decodeRecord(name.Key, reader.encoded, offset, &reader.body)
+	record.SuccessorCount = at.getSuccessorCount()
+	return record, found
 }
 
 // locateRecord returns a nil file if hash has no record. The caller holds mutex.
-func (c *Cache) locateRecord(hash uint32) (f *file, offset, size int) {
+func (c *Cache) locateRecord(hash uint32) (*file, slot) {
 	if c.table == nil {
-		return nil, 0, 0
+		return nil, 0
 	}
 	found := c.table.find(hash)
 	if found == nil {
-		return nil, 0, 0
+		return nil, 0
 	}
-	return c.filesByIndex[found.getFileIndex()], found.getOffset(), found.getSize()
+	return c.filesByIndex[found.getFileIndex()], *found
 }
 
 // Visit calls visit with the index and the record of each of names that it finds, until visit returns false.
@@ -228,8 +233,8 @@ func (c *Cache) Visit(names []Name, visit func(index int, record Record) bool) b
 func (c *Cache) prefetchRecord(name Name) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if f, offset, size := c.locateRecord(hashName(name.Key, name.Selector)); f != nil && f != c.writer.file {
-		_ = f.records.Prefetch(int64(offset), int64(size)) // It is only a hint.
+	if f, at := c.locateRecord(hashName(name.Key, name.Selector)); f != nil && f != c.writer.file {
+		_ = f.records.Prefetch(int64(at.getOffset()), int64(at.getSize())) // It is only a hint.
 	}
 }
 
@@ -272,14 +277,16 @@ func (c *Cache) RemoveDeleted() {
 
 // removeExcessFiles leaves room for a file of addedBytes, and for its slots.
 func (c *Cache) removeExcessFiles(addedBytes int) {
-	c.hasUncountedDeletions = false
-	counts, sizes := c.table.countLive()
+	if c.hasUncountedDeletions = false; c.table == nil {
+		return
+	}
+	counts, sizes := &c.table.liveCounts, &c.table.liveBytes
 	liveCount, remainingCount := 0, len(c.files)
 	for _, count := range counts {
 		liveCount += count
 	}
 	_ = c.removeFiles(func(f *file) bool { // The next removal tries again.
-		isExcess := c.GetSize() > int64(c.maxBytes-addedBytes) || liveCount > len(c.table)*5/8 || c.nextNumber-f.number >= maxFileCount
+		isExcess := c.GetSize() > int64(c.maxBytes-addedBytes) || liveCount > len(c.table.slots)*5/8 || c.nextNumber-f.number >= maxFileCount
 		isDead := sizes[uint8(f.number)] < f.writtenBytes/minLiveDivisor && remainingCount > keptFileCount
 		if remainingCount--; isExcess {
 			liveCount -= counts[uint8(f.number)]

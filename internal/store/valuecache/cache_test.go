@@ -70,7 +70,7 @@ func (h *harness) appendWrite(key string, value []byte) int {
 		h.Fatal(err)
 	}
 	h.live[key] = written.GetVersion(0, &hash)
-	h.writes = append(h.writes, write{operation.Key, Record{h.live[key], written.Author, value}})
+	h.writes = append(h.writes, write{operation.Key, Record{Version: h.live[key], Author: written.Author, Value: value}})
 	return h.Append(built, position)
 }
 
@@ -252,4 +252,34 @@ func TestLargeAndOpaqueValuesAreSkipped(t *testing.T) {
 		}
 	}
 	h.expectCached(0, 2, 0)
+}
+
+func TestSuccessorsAreCountedAcrossRestarts(t *testing.T) {
+	h := newHarness(t)
+	h.appendWrites(1, 1) // This live value keeps the first file.
+	h.appendWrite("key", makeValue(0))
+	base := h.live["key"]
+	for _, expectedCount := range []int{0, 1, 2, 2} {
+		h.Close()
+		h.openCache(0)
+		if record, found := h.Read(new(Reader), MakeName([]byte("key"), base)); !found || record.SuccessorCount != expectedCount {
+			t.Fatalf("found %t, %d successors, expected %d", found, record.SuccessorCount, expectedCount)
+		}
+		// This opens the file that records the next change.
+		h.appendWrite(fmt.Sprint(len(h.writes)), makeValue(1))
+		h.live["key"] = base
+		h.appendWrite("key", makeValue(2))
+	}
+}
+
+func TestLiveTotalsMatchTheSlots(t *testing.T) {
+	h := newHarness(t)
+	h.appendWrites(30_000, 9000)
+	var expected table
+	for _, s := range h.table.slots {
+		expected.countLive(s, 1)
+	}
+	if h.GetEvictedEnd() == 0 || expected.liveCounts != h.table.liveCounts || expected.liveBytes != h.table.liveBytes {
+		t.Errorf("evicted end %d, live counts %v, expected %v", h.GetEvictedEnd(), h.table.liveCounts, expected.liveCounts)
+	}
 }

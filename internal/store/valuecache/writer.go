@@ -79,7 +79,7 @@ func (c *Cache) Append(merged *pack.Pack, first uint64) (skippedBytes int) {
 			}
 			c.end = first + uint64(index) + 1
 			// A tombstone has a record too, since its author is read.
-			c.appendRecord(operation.Key, Record{written.GetVersion(i, &merged.Hashes()[index]), written.Author, operation.Value}, operation.Deleted)
+			c.appendRecord(operation.Key, Record{Version: written.GetVersion(i, &merged.Hashes()[index]), Author: written.Author, Value: operation.Value}, operation.Deleted)
 		}
 	}
 	return skippedBytes
@@ -135,7 +135,7 @@ func (c *Cache) prepareFile(position uint64) bool {
 	w, fileBytes := &c.writer, c.maxBytes/filesPerCache
 	if w.file != nil {
 		size := w.file.writtenBytes + len(w.records)
-		if size < min(max(fileBytes, 2*dictionaryBytes), maxFileBytes-2*maxBodyBytes) && w.file.recordCount < len(c.table)/filesPerTable {
+		if size < min(max(fileBytes, 2*dictionaryBytes), maxFileBytes-2*maxBodyBytes) && w.file.recordCount < len(c.table.slots)/filesPerTable {
 			return true
 		}
 		c.sealFile()

@@ -44,8 +44,9 @@ func (r *runner) finishRun(ctx context.Context) {
 	var oldReads sync.WaitGroup
 	oldReads.Go(func() { r.load.readAfterOldestEdit(ctx) })
 	// The checker reports a node that has not converged.
+	hasConverged := false
 	if len(r.Machines) == 1 {
-		_ = r.waitUntilConverged(ctx, r.nodes, convergenceWaitTimeout)
+		hasConverged = r.waitUntilConverged(ctx, r.nodes, convergenceWaitTimeout) == nil
 	} else {
 		// This machine cannot tell when the others have converged, so it keeps sampling.
 		_ = waitUntil(ctx, convergenceWaitTimeout, "the timeout", func() bool {
@@ -57,6 +58,12 @@ func (r *runner) finishRun(ctx context.Context) {
 	r.beginPhase(ctx, "final scans")
 	for _, dataset := range append([]string{""}, r.Scenario.ListDatasetNames()...) {
 		r.recordFinalStates(ctx, listHolders(r.nodes, dataset))
+	}
+	// A root purges without a client, so the last samples must be of one round. The checker still limits the time until those heads.
+	r.samplingMutex.Lock()
+	defer r.samplingMutex.Unlock()
+	if hasConverged {
+		_ = r.waitUntilConverged(ctx, r.nodes, convergenceWaitTimeout)
 	}
 	forEachNode(r.nodes, func(n *node) { r.recordFailure(ctx, n.Name, n.stop()) })
 }

@@ -289,7 +289,10 @@ func (n *node) sampleStatusPeriodically(ctx context.Context) {
 	interval := n.runner.Scenario.StatusInterval
 	offset := interval * time.Duration(n.Index) / time.Duration(len(n.runner.Scenario.Nodes))
 	for delay := offset; network.Sleep(ctx, delay); delay = interval {
-		_, _ = n.sampleStatus(ctx, true) // A node that is down has no sample.
+		if n.runner.samplingMutex.TryRLock() {
+			_, _ = n.sampleStatus(ctx, true) // A node that is down has no sample.
+			n.runner.samplingMutex.RUnlock()
+		}
 	}
 }
 

@@ -88,6 +88,8 @@ type runner struct {
 	faults     faultTable
 	// replacementMutex is held while a disk is replaced; see replaceDisk.
 	replacementMutex sync.RWMutex
+	// samplingMutex is read-locked for each periodic sample, and locked from the last samples on.
+	samplingMutex sync.RWMutex
 
 	mutex sync.Mutex
 	phase string

@@ -25,12 +25,12 @@ func listTests(t *testing.T) map[string]bool {
 		switch directory, name := path.Split(filePath); {
 		case entry.IsDir() && name == ".git":
 			return fs.SkipDir
-		case directory == "cases/" && path.Ext(name) == ".py":
+		case strings.HasPrefix(directory, "cases/") && directory != "cases/lib/" && path.Ext(name) == ".py":
 			caseName := strings.TrimSuffix(name, ".py")
 			_, markerError := fs.Stat(repository, "cases/expected_failures/"+caseName)
 			isKnownFault[caseName] = markerError == nil
 		case directory == "cases/expected_failures/":
-			if _, err := fs.Stat(repository, "cases/"+name+".py"); err != nil {
+			if scripts, err := fs.Glob(repository, "cases/*/"+name+".py"); len(scripts) == 0 {
 				t.Errorf("%s marks a case that does not exist: %v", filePath, err)
 			}
 		case strings.HasSuffix(name, "_test.go"):

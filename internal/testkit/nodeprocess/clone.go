@@ -9,10 +9,10 @@ import (
 )
 
 // isImmutable reports whether a node never modifies the file at path, although it may delete it.
-// That covers sstables and the merge log, in which each process starts a new segment.
+// That covers sstables and complete layer files, and the merge log and the value cache, in which each process starts a new file.
 func isImmutable(path string) bool {
-	extension := filepath.Ext(path)
-	return extension == ".sst" || extension == ".blob" || filepath.Base(filepath.Dir(path)) == "log"
+	extension, parent := filepath.Ext(path), filepath.Base(filepath.Dir(path))
+	return extension == ".sst" || extension == ".blob" || parent == "log" || parent == "values" || (parent == "cuts" || parent == "layers") && extension == ""
 }
 
 // CloneDirectory replaces destination with a durable copy of the data directory source, which

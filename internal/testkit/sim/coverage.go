@@ -17,6 +17,7 @@ const (
 	countCorruption         = "corrupted byte"
 	countCacheCorruption    = "corrupted byte of the value cache"
 	countDownloadCorruption = "corrupted byte of a download"
+	countLayerCorruption    = "corrupted byte of a relay's layer"
 	countSegmentCorruption  = "corrupted byte of an encoded segment"
 	countJournalCorruption  = "corrupted byte of the journal"
 	countCorruptedCopies    = "corrupted byte in both copies"
@@ -46,6 +47,7 @@ const (
 	countCompactPack        = "pack with edited values"
 	countMissingBase        = "value requested for a missing base"
 	countSnapshot           = "snapshot"
+	countLayers             = "catch-up by layers"
 	countPurge              = "purge"
 	countListing            = "snapshot with a listing"
 )
@@ -64,9 +66,9 @@ func listCountNames() []string {
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
 		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countForgedBlock, countVerification, countCarrier, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
 		countPlannedConnection, countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
-		countFilledHole, countSegmentCorruption,
+		countFilledHole, countSegmentCorruption, countLayerCorruption,
 		countCorruptedCopies, countCacheCorruption, countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
-		countPurge, countListing,
+		countPurge, countListing, countLayers,
 	}
 	for index, first := range nodeKinds {
 		for _, second := range nodeKinds[index:] {

@@ -21,6 +21,7 @@ import (
 const (
 	dataDirectory     = "/data"
 	transferDirectory = dataDirectory + "/transfers"
+	cutDirectory      = dataDirectory + "/cuts"
 	segmentDirectory  = dataDirectory + "/edits"
 	sectorBytes       = 512
 )

@@ -30,10 +30,6 @@ var lengthLimits = map[string]int{
 	"dag.Plan.unknownMissing":         1024,
 	"dag.Plan.missingRefs":            1024,
 	"wire.Fetch.Missing":              1024,
-	"pack.windowIndex.fingerprints":   1 << 15,
-	"pack.windowIndex.newest":         1 << 14,
-	"pack.windowIndex.older":          1 << 15,
-	"pack.window.links":               1 << 15,
 	"journal.Journal.recent":          4096,
 	"journal.Journal.lastRead":        4096,
 	"frontier.Local.Spans":            4096,
@@ -51,6 +47,10 @@ var lengthLimits = map[string]int{
 	"frontier.Fill.Missing":           1 << 16,
 	"syncer.fillSession.refused":      1 << 16,
 	"syncer.servedFill.refused":       4096,
+	"layer.Library.stored":            4096,
+	"layer.Library.mergedCuts":        4096,
+	"layer.Library.declined":          4096,
+	"layer.Catalog.Starts":            2048,
 	"transfer.segmentSet.files":       1024,
 	"transfer.control.echo":           1024,
 	"transfer.sentCompactPacks.packs": 4096,
@@ -150,9 +150,17 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 	case typeName == "state.liveSet":
 		c.checkSize(typeName, value.FieldByName("bits").Len(), options.ValueRunBytes/24)
 	case typeName == "valuecache.Cache":
-		c.checkSize(typeName, value.FieldByName("table").Len(), options.ValueRunBytes/24)
+		if table := value.FieldByName("table"); !table.IsNil() {
+			c.checkSize(typeName, table.Elem().FieldByName("slots").Len(), options.ValueRunBytes/24)
+		}
 		c.checkSize(typeName, value.FieldByName("files").Len(), maxValueCacheFiles)
 		c.checkSize(typeName, value.FieldByName("writer").FieldByName("records").Len(), maxValueCacheBufferBytes)
+	case typeName == "pack.window":
+		c.checkSize(typeName, value.FieldByName("links").Len(), getWindowLimit(value, !c.node.isRelay))
+	case typeName == "pack.windowIndex":
+		for _, field := range []string{"fingerprints", "newest", "older"} {
+			c.checkSize(typeName, value.FieldByName(field).Len(), getWindowLimit(value, c.node.isRelay))
+		}
 	case typeName == "pack.ReferenceIndex":
 		c.checkSize(typeName, max(value.FieldByName("newer").Len(), value.FieldByName("older").Len()), pack.MaxIndexedBlocks)
 	case typeName == "pack.DictionarySet":
@@ -170,6 +178,14 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 			c.path = c.path[:len(c.path)-1]
 		}
 	}
+}
+
+// getWindowLimit takes one end of a stream. Only a relay's stream to a tablet may have the long window.
+func getWindowLimit(window reflect.Value, mayBeLong bool) int {
+	if mayBeLong && window.FieldByName("size").Int() != 0 {
+		return 32_768
+	}
+	return 2048
 }
 
 // checkPinnedContext checks the context entries of two memtables. The last commit of each is a pack.

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transport"
 	"github.com/norvane/dagkv/internal/tree"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -52,6 +53,9 @@ type link struct {
 	progress            [2]progress
 	hasReachedByteLimit bool
 	noProgressCount     int
+	// savedLayerBytes is measured with progress. hasReceivedFileData[i] says that the connection has carried a wire.FileData to ends[i].
+	savedLayerBytes     [2]map[string]int64
+	hasReceivedFileData [2]bool
 }
 
 // connection is what the two endpoints share.
@@ -286,6 +290,9 @@ func (e *endpoint) transmitFrame(next arrival, wireBytes int) {
 		e.peer.enqueueArrival(arrival{at: cutTime})
 		e.enqueueArrival(arrival{at: cutTime})
 		return
+	}
+	if frame[0] == wire.GetKind(&wire.FileData{}) {
+		l.hasReceivedFileData[slices.Index(l.ends[:], e.peer.process.node)] = true
 	}
 	receiver := &e.peer.process.node.usage
 	receiver.bytesReceived, receiver.framesReceived = receiver.bytesReceived+uint64(wireBytes), receiver.framesReceived+1

@@ -1,5 +1,12 @@
 package sim
 
+import (
+	"bytes"
+	"strings"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
 // maxConnectionsWithoutProgress limits the consecutive connections of a link that carry minConnectionBytes and change
 // neither disk. It is above 0 because the discovery of thousands of heads keeps its progress in memory.
 const maxConnectionsWithoutProgress = 3
@@ -31,6 +38,32 @@ func (p *process) measureProgress() progress {
 	return measured
 }
 
+// measureLayerFiles returns the saved bytes of each layer file of a relay. A partial file has its final size, and zeros in place of the missing bytes.
+func (n *node) measureLayerFiles() map[string]int64 {
+	savedBytes := make(map[string]int64)
+	for path, size := range listFileSizes(n.disk, cutDirectory) {
+		name, isPartial := strings.CutSuffix(path, ".part")
+		if isPartial {
+			content, _ := fileutil.ReadFile(n.disk, path) // An unreadable file has no saved bytes.
+			size = int64(len(content) - bytes.Count(content, []byte{0}))
+		}
+		savedBytes[name] = size
+	}
+	return savedBytes
+}
+
+// updateLayerProgress reports whether the previous connection has sent file data to a relay that has saved more of a layer file since.
+func (l *link) updateLayerProgress() (hasGrown bool) {
+	for i, end := range l.ends {
+		savedBytes := end.measureLayerFiles()
+		for name, byteCount := range savedBytes {
+			hasGrown = hasGrown || l.hasReceivedFileData[i] && byteCount > l.savedLayerBytes[i][name]
+		}
+		l.savedLayerBytes[i], l.hasReceivedFileData[i] = savedBytes, false
+	}
+	return hasGrown
+}
+
 // isExemptFromProgress reports whether I8 does not cover n. A damaged index awaits its rebuild.
 func (n *node) isExemptFromProgress() bool {
 	return n.process.store.HasDamagedIndex()
@@ -40,7 +73,7 @@ func (n *node) isExemptFromProgress() bool {
 func (l *link) checkProgress() {
 	previous := l.progress
 	l.progress = [2]progress{l.ends[0].process.measureProgress(), l.ends[1].process.measureProgress()}
-	if l.progress != previous || l.ends[0].isExemptFromProgress() || l.ends[1].isExemptFromProgress() {
+	if l.updateLayerProgress() || l.progress != previous || l.ends[0].isExemptFromProgress() || l.ends[1].isExemptFromProgress() {
 		l.noProgressCount = 0
 	} else if l.hasReachedByteLimit {
 		l.noProgressCount++

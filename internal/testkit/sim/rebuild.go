@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
@@ -63,5 +65,27 @@ func (p *process) rebuildIndex() {
 	} else if !p.hasCrashed {
 		n.world.counts[countRebuild]++
 		n.checkStart()
+	}
+}
+
+// retiredStore has the directory of a store that served, and what it had shown last.
+type retiredStore struct {
+	directory string
+	visible   *bitset.BitSet
+	shown     shownState
+}
+
+// observeRebuild runs at each start. A rebuild discards the download. A relay returns to its retired store if the successor is still
+// empty, and must then be ready with all that it had shown, as after any restart.
+func (n *node) observeRebuild() {
+	observed, directory := &n.observed, findStoreDirectory(n.disk, layout.IndexDirectoryName)
+	if observed.storeDirectory != directory {
+		if observed.wasReady {
+			observed.retired = retiredStore{observed.storeDirectory, observed.visible, observed.shown}
+		}
+		observed.storeDirectory, observed.download = directory, savedDownload{}
+	}
+	if retired := observed.retired; observed.isCatchingUp && retired.directory == directory && n.isReady() {
+		observed.isCatchingUp, observed.wasReady, observed.visible, observed.shown = false, true, retired.visible, retired.shown
 	}
 }

@@ -202,6 +202,11 @@ func (m *model) acceptCarrier(added *modelBlock, content *block.Block) error {
 	for index, operation := range content.Operations {
 		key, version := m.getKey(string(operation.Key)), content.GetVersion(index, &added.Hash)
 		original := m.submitted[version.HashPrefix]
+		// The index has the author of a delete apart from its entry, so damage can destroy only the author.
+		lacksAuthor := added.author == "" && operation.Deleted && m.salvage.node != nil
+		if lacksAuthor {
+			key.getVersion(version).mayLackAuthor, added.author = true, original.author
+		}
 		if original.author != added.author || !slices.ContainsFunc(original.operations, func(other store.Operation) bool {
 			return string(other.Key) == key.name && other.Version == version
 		}) {

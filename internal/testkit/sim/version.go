@@ -30,6 +30,8 @@ type modelVersion struct {
 	// operation and author are set once there is an adder.
 	operation store.Operation
 	author    string
+	// mayLackAuthor says that a damaged node has carried this delete without its author.
+	mayLackAuthor bool
 	// adders are the original block and its carriers.
 	adders, superseders []*modelBlock
 }
@@ -144,7 +146,7 @@ func (v *modelVersion) describe(e evidence) string {
 
 // compareContent requires that entry and content are what a client has submitted for v.
 func (v *modelVersion) compareContent(entry store.Entry, content store.Content) error {
-	if entry.Deleted != v.operation.Deleted || !bytes.Equal(content.Value, v.operation.Value) || string(content.Author) != v.author {
+	if entry.Deleted != v.operation.Deleted || !bytes.Equal(content.Value, v.operation.Value) || string(content.Author) != v.author && (!v.mayLackAuthor || len(content.Author) > 0) {
 		return fmt.Errorf("version %v is %.20q by %q with deleted=%v, expected %.20q by %q with deleted=%v",
 			v.Version, content.Value, content.Author, entry.Deleted, v.operation.Value, v.author, v.operation.Deleted)
 	}

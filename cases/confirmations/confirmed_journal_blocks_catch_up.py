@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""A pruned tablet writes offline until its disk refuses a write, and one bit flips in a table of its index. The disk has no other file.
+The tablet retires its store when most of them have reached its relay. The journal must then release those, so that the catch-up fits and the rest arrives.
+
+TEST_CONTROL=1 flips no bit.
+"""
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "lib"))
+import namespace  # noqa: F401
+from faults import *
+import glob
+
+relay, = start_relays(1)
+mount_point, link = mount_tmpfs("disk", 200), Link(relay)
+write_overwrites(relay, 24 << 20)
+tablet = Node("tablet", peers=[link], data_directory=f"{mount_point}/data")
+wait_for_convergence([relay, tablet])
+require(tablet.get_status()["pruned_blocks"] > 0, "set-up: the tablet has taken no snapshot")
+link.set_enabled(False)
+write_count = 0
+while (status := tablet.send("PUT", f"/v1/kv/photo/{write_count}", os.urandom(60000))[0]) == 200:
+    write_count += 1
+require(status == 507, f"set-up: a write has returned {status}")
+stop_node(tablet)
+if os.environ.get("TEST_CONTROL") != "1":
+    table_path = max(glob.glob(f"{tablet.data_directory}/index/*.sst"), key=os.path.getsize)
+    with open(table_path, "r+b") as table:
+        offset = os.path.getsize(table_path) // 2
+        os.pwrite(table.fileno(), bytes([os.pread(table.fileno(), 1, offset)[0] ^ 1]), offset)
+tablet.start()
+tablet.send("POST", "/v1/verify")
+if os.environ.get("TEST_CONTROL") != "1":
+    require(poll_until(lambda: "the index is corrupt" in read_log(tablet), 10) is not None, "set-up: the tablet has not read the damage")
+link.rate = 20_000_000
+link.set_enabled(True)
+tablet.call("POST", "/v1/network-changed")
+if poll_until(lambda: relay.send("GET", f"/v1/kv/photo/{write_count - 1}")[0] == 200, 90) is None:
+    finish_check([f"after 90 s the relay lacks the last of {write_count} writes; {shutil.disk_usage(mount_point).free} bytes are free, "
+                  f"the export answers {tablet.send('GET', '/v1/staged')[0]}, and {describe_node(tablet)}"])

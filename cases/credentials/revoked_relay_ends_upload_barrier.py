@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""A wiped tablet that waits for an upload of its earlier writes must go on waiting when the relay fails and is revoked, and the upload continues at another relay.
+
+TEST_CONTROL=1 restarts the failed relay instead of revoking it.
+"""
+from collections.abc import Callable
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "lib"))
+from faults import *
+
+IS_CONTROL = bool(os.environ.get("TEST_CONTROL"))
+
+
+class Uplink(Link):
+    """A Link whose rate limits the bytes towards the target."""
+
+    def _forward(self, source: socket.socket, sink: socket.socket, downstream: bool) -> None:
+        super()._forward(source, sink, not downstream)
+
+
+def wait_for_set_up(predicate: Callable[[], bool], description: str) -> None:
+    require(poll_until(predicate, 60, 0.02) is not None, f"set-up: timeout: {description}")
+
+
+RATE_BYTES_PER_S, PHOTO_COUNT = 100_000, 100
+set_up()
+first = Node("first", "relay", initialize=True)
+second = Node("second", "relay", peers=[first])
+first_uplink, second_uplink = Uplink(first, RATE_BYTES_PER_S), Uplink(second, RATE_BYTES_PER_S)
+second_uplink.set_enabled(False)
+first_link, second_link = Link(first), Link(second)
+neighbour = Node("neighbour", peers=[first_uplink, second_uplink])
+site_link = Link(neighbour)
+writer = Node("writer", peers=[first_link, second_link, site_link])
+first.put("order/1", "open")
+wait_for_convergence([first, second, writer, neighbour])
+time.sleep(5)
+for link in (first_uplink, first_link, second_link):
+    link.set_enabled(False)
+for index in range(PHOTO_COUNT):
+    writer.call("PUT", f"/v1/kv/photo/{index}", os.urandom(50_000))
+writer.put("order/1", "done")
+wait_for_set_up(lambda: neighbour.get("order/1")[1] == "done", "the copy on neighbour")
+time.sleep(3)
+wipe_node(writer)
+site_link.set_enabled(False)
+for link in (first_uplink, first_link, second_link):
+    link.set_enabled(True)
+wait_for_set_up(lambda: first.send("GET", "/v1/kv/photo/0")[0] == 200, "the start of the upload")
+writer.start()
+time.sleep(4)
+require(writer.get_status()["state"] != "ready", "set-up: writer does not wait for the upload")
+second_uplink.set_enabled(True)
+first_uplink.set_enabled(False)
+first.kill()
+wait_for_set_up(lambda: second.send("GET", "/v1/kv/photo/25")[0] == 200, "the upload to second")
+require(writer.get_status()["state"] != "ready", "set-up: writer does not wait for first")
+log_message(writer.get_status()["health"])
+if IS_CONTROL:
+    first.start()
+else:
+    run_cli("fleet", "revoke", CA_DIRECTORY, "--name", "first", "--api", f"127.0.0.1:{second.api_port}")
+elapsed_s = poll_until(lambda: writer.get("order/1")[0] == 200, 100, 0.05)
+value = writer.get("order/1")[1]
+relays = [peer["name"] for peer in neighbour.get_status()["peers"] if peer["connected"]]
+log_message(f"ready after {elapsed_s} s with order/1 = {value!r};", describe_node(writer))
+require(value is not None, "set-up: writer is not ready")
+finish_check([] if value == "done" else [f"writer had shown 'done', and returns {value!r} while neighbour uploads that write to {relays}"])

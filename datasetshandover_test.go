@@ -1,0 +1,156 @@
+package dagkv_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// expectLeavingToLast can only pass by mistake on a slow machine.
+func expectLeavingToLast(t *testing.T, node *dagkv.Node, expected string) {
+	t.Helper()
+	waitForDatasets(t, node, expected)
+	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if datasets := describeDatasets(node); datasets != expected {
+			t.Fatalf("datasets = %q while only one of two relays has the data, expected %q", datasets, expected)
+		}
+	}
+}
+
+func (f *testFleet) destroyDisk(node *dagkv.Node) {
+	f.t.Helper()
+	directory := f.options[node.Status().Name].DataDirectory
+	requireNoError(f.t, errors.Join(node.Close(), os.RemoveAll(directory)))
+}
+
+func TestLeavingOutlastsTheLossOfTheConfirmingRelay(t *testing.T) {
+	for name, remaining := range map[string][]string{"removal": nil, "demotion": {"north:read"}} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newDatasetFleet(t)
+			first := fleet.openReady("relay-1", identity.RoleRelay)
+			second := fleet.openReady("relay-2", identity.RoleRelay, first)
+			fleet.createDataset("north", first, second)
+			waitForDataset(t, second, "north")
+			tablet, north := fleet.openGranted("tablet", "north", first)
+			requireNoError(t, second.Close())
+			requireNoError(t, north.WaitForRelay(newTestContext(t), putValue(t, north, "key", "value").Block))
+			fleet.addGrant(first, "tablet", remaining...)
+			expectLeavingToLast(t, tablet, "north:leaving default:write")
+			waitUntil(t, "the status names the remedy", func() bool { return strings.Contains(north.Status().Health.Action, "other relays") })
+
+			fleet.destroyDisk(first)
+			second = fleet.open("relay-2", identity.RoleRelay)
+			first = fleet.open("relay-1", identity.RoleRelay, second)
+			waitForDatasets(t, tablet, map[string]string{"removal": "default:write", "demotion": "north:read default:write"}[name])
+			for _, relay := range []*dagkv.Node{first, second} {
+				_, err := waitForDataset(t, relay, "north").Get(t.Context(), "key")
+				requireNoError(t, err)
+			}
+		})
+	}
+}
+
+func TestRemovedRelayStaysUntilTwoRelaysHaveItsData(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	old := fleet.openReady("old", identity.RoleRelay)
+	first, second := fleet.openReady("relay-1", identity.RoleRelay, old), fleet.openReady("relay-2", identity.RoleRelay, old)
+	north, photo := fleet.createDataset("north", old, first), makePhoto(1, 3_000_000)
+	putPhoto(t, north, "photo", photo)
+	requireNoError(t, north.WaitUntilCurrent(newTestContext(t)))
+	waitForDataset(t, first, "north")
+	descriptor := fleet.signDescriptor("north", first, second)
+	requireNoError(t, errors.Join(second.Close(), first.AddStatement(descriptor)))
+	expectLeavingToLast(t, old, "default:write north:leaving")
+	fleet.open("relay-2", identity.RoleRelay, old)
+	fleet.waitForErasure("old", "north")
+	if fleet.findPhoto("relay-1", photo) == "" || fleet.findPhoto("relay-2", photo) == "" {
+		t.Error("the removed relay has erased an attachment that only one other relay has")
+	}
+}
+
+func TestLeavingGivesAWipedRelayTheReferencedFilesOfTheCache(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.createDataset("north", relay)
+	tablet, north := fleet.openGranted("tablet", "north", relay)
+	photo, deleted := makePhoto(1, 300_000), makePhoto(2, 300_000)
+	putPhoto(t, north, "photo", photo)
+	putPhoto(t, north, "deleted", deleted)
+	_, err := north.Delete(t.Context(), "deleted")
+	requireNoError(t, errors.Join(err, north.WaitUntilCurrent(newTestContext(t))))
+	fleet.destroyDisk(relay)
+	fleet.addGrant(tablet, "tablet")
+	fleet.open("relay", identity.RoleRelay)
+	fleet.waitForErasure("tablet", "north")
+	if hasPhoto, hasDeleted := fleet.findPhoto("relay", photo) != "", fleet.findPhoto("relay", deleted) != ""; !hasPhoto || hasDeleted {
+		t.Errorf("the relay has the referenced file: %v, expected true; the unreferenced one: %v, expected false", hasPhoto, hasDeleted)
+	}
+}
+
+func TestReaderReportsWritesThatTheRelaysHaveLost(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	first := fleet.openReady("relay-1", identity.RoleRelay)
+	second := fleet.openReady("relay-2", identity.RoleRelay, first)
+	catalogue := fleet.createDataset("catalogue", first, second)
+	waitForDataset(t, second, "catalogue")
+	tablet := fleet.openReady("tablet", identity.RoleTablet, first)
+	fleet.addGrant(first, "tablet", "catalogue:read")
+	reader := waitForDataset(t, tablet, "catalogue")
+	requireNoError(t, second.Close())
+	putValue(t, catalogue, "parts/1", "valve")
+	waitForKey(t, reader, "parts/1")
+	fleet.destroyDisk(first)
+	second = fleet.open("relay-2", identity.RoleRelay)
+	first = fleet.open("relay-1", identity.RoleRelay, second)
+	catalogue = waitForDataset(t, first, "catalogue")
+	putValue(t, catalogue, "parts/2", "seal")
+	waitForKey(t, reader, "parts/2")
+	waitForLaterHealth := func(expected dagkv.HealthCode) {
+		waitUntil(t, "the reader will be "+string(expected), func() bool { return dagkv.DeriveHealth(reader.Status(), time.Now().Add(time.Minute)).Code == expected })
+	}
+	waitForLaterHealth(dagkv.HealthAheadOfRelays)
+	fleet.addGrant(first, "tablet", "catalogue")
+	waitForKey(t, catalogue, "parts/1")
+	waitForLaterHealth(dagkv.HealthCurrent)
+}
+
+// The tablet is offline from before the loss until after the end of its grant, so it has never compared its heads with the new relays.
+func TestReaderKeepsWritesThatTheRelaysHaveLostAfterItsGrantEnds(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	first := fleet.openReady("relay-1", identity.RoleRelay)
+	second := fleet.openReady("relay-2", identity.RoleRelay, first)
+	catalogue := fleet.createDataset("catalogue", first, second)
+	waitForDataset(t, second, "catalogue")
+	tablet := fleet.openReady("tablet", identity.RoleTablet, first)
+	fleet.addGrant(first, "tablet", "catalogue:read")
+	reader := waitForDataset(t, tablet, "catalogue")
+	requireNoError(t, second.Close())
+	putValue(t, catalogue, "parts/1", "valve")
+	waitForKey(t, reader, "parts/1")
+	requireNoError(t, tablet.Close())
+	fleet.destroyDisk(first)
+	second = fleet.open("relay-2", identity.RoleRelay)
+	first = fleet.open("relay-1", identity.RoleRelay, second)
+	catalogue = waitForDataset(t, first, "catalogue")
+	fleet.addGrant(first, "tablet")
+	putValue(t, catalogue, "parts/2", "seal")
+
+	tablet = fleet.open("tablet", identity.RoleTablet, first)
+	expectLeavingToLast(t, tablet, "catalogue:leaving default:write")
+	_, err := catalogue.Get(t.Context(), "parts/1")
+	requireErrorIs(t, err, dagkv.ErrNotFound)
+	_, err = waitForDataset(t, tablet, "catalogue").Get(t.Context(), "parts/2")
+	requireErrorIs(t, err, dagkv.ErrNotFound)
+
+	fleet.addGrant(first, "tablet", "catalogue")
+	waitForKey(t, catalogue, "parts/1")
+	fleet.addGrant(first, "tablet", "catalogue:read")
+	waitForDatasets(t, tablet, "catalogue:read default:write")
+	fleet.addGrant(first, "tablet")
+	fleet.waitForErasure("tablet", "catalogue")
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// The errors of the public API, which package dagkv documents.
+var (
+	ErrNotFound          = errors.New("key not found")
+	ErrNotReady          = errors.New("node is not ready")
+	ErrInvalid           = errors.New("invalid argument")
+	ErrForbidden         = errors.New("forbidden")
+	ErrTooLarge          = block.ErrTooLarge
+	ErrConditionFailed   = store.ErrConditionFailed
+	ErrCursorExpired     = errors.New("cursor has expired")
+	ErrStorage           = store.ErrStorage
+	ErrOutcomeUnknown    = store.ErrOutcomeUnknown
+	ErrDiskFull          = store.ErrDiskFull
+	ErrDamaged           = store.ErrDamaged
+	ErrNotRelay          = errors.New("only a relay knows the whole fleet, and this node is a tablet")
+	ErrBusy              = errors.New("node is busy")
+	ErrStaleTicket       = fmt.Errorf("%w: the ticket is stale", ErrBusy)
+	ErrUnavailable       = errors.New("content is unavailable")
+	ErrUnknownDataset    = errors.New("unknown dataset")
+	ErrClosed            = errors.New("node is closed")
+	ErrDirectoryNotEmpty = errors.New("directory already holds data")
+)
+
+// Limits of one write.
+const (
+	MaxKeyBytes        = block.MaxKeyBytes
+	MaxValueBytes      = block.MaxValueBytes
+	MaxBatchOperations = block.MaxOperations
+	MaxBatchBytes      = block.MaxBytes
+)
+
+// ValidateKey refuses a key that is empty, too long or not UTF-8.
+func ValidateKey(key string) error {
+	switch {
+	case key == "":
+		return fmt.Errorf("%w: key is empty", ErrInvalid)
+	case len(key) > MaxKeyBytes:
+		return fmt.Errorf("%w: key has %d bytes, limit %d", ErrTooLarge, len(key), MaxKeyBytes)
+	case !utf8.ValidString(key):
+		return fmt.Errorf("%w: key %.64q is not UTF-8", ErrInvalid, key)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package layerfile
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// Cursor reads the keys of a File in ascending order, and single versions by their location. It is not safe for concurrent use.
+type Cursor struct {
+	file *File
+	// The next entry is entry index of the page at offset.
+	offset int64
+	index  int
+	// page is the last one used, and spare the one before. So a key's record is at hand after Next has looked into the next page.
+	page, spare *page
+	key         Key
+	lastKey     []byte
+}
+
+// NewCursor returns a cursor before the first key.
+func (f *File) NewCursor() *Cursor {
+	frames := frameReader{input: f.input, size: f.size}
+	return &Cursor{file: f, offset: f.firstOffset, page: &page{frames: frames}, spare: &page{frames: frames}}
+}
+
+func (c *Cursor) loadPage(offset int64) error {
+	if c.page.offset != offset {
+		c.page, c.spare = c.spare, c.page
+	}
+	return c.page.load(c.file, offset)
+}
+
+// peekEntry returns the next entry, or nil at the end of the file.
+func (c *Cursor) peekEntry() (*pageEntry, error) {
+	for c.offset < c.file.size {
+		if err := c.loadPage(c.offset); err != nil {
+			return nil, err
+		}
+		if c.index < len(c.page.entries) {
+			return &c.page.entries[c.index], nil
+		}
+		c.offset, c.index = c.page.end, 0
+	}
+	return nil, nil //nolint:nilnil // See the comment.
+}
+
+// Next returns the next key without its records, or nil at the end. The result is valid until the next call of Next or Seek.
+// The cursor reads at most one page ahead. An error leaves it unchanged, so the caller can retry once more of the file has arrived.
+func (c *Cursor) Next() (*Key, error) {
+	offset, index := c.offset, c.index
+	key, err := c.readKey()
+	if err != nil {
+		c.offset, c.index = offset, index
+	} else if key != nil {
+		c.lastKey = append(c.lastKey[:0], key.Key...)
+	}
+	return key, err
+}
+
+func (c *Cursor) readKey() (*Key, error) {
+	entry, err := c.peekEntry()
+	if entry == nil {
+		return nil, err
+	}
+	key := &c.key
+	if entry.flags&flagSameKey != 0 || bytes.Compare(entry.key, c.lastKey) <= 0 {
+		return nil, fmt.Errorf("%w: key %.64q at offset %d is out of order", ErrDamaged, entry.key, c.offset)
+	}
+	*key = Key{append(key.Key[:0], entry.key...), key.Versions[:0], append(key.Replaced[:0], entry.replaced...), key.Names}
+	if err := entry.readNames(&key.Names); err != nil {
+		return nil, fmt.Errorf("%w: the names of key %.64q: %w", ErrDamaged, key.Key, err)
+	}
+	for {
+		if entry.flags&flagNoVersion == 0 {
+			key.Versions = append(key.Versions, entry.Version)
+			added := &key.Versions[len(key.Versions)-1]
+			added.Record, added.RecordBytes = nil, len(entry.Record)
+		}
+		c.index++
+		if entry, err = c.peekEntry(); err != nil {
+			return nil, err
+		}
+		if entry == nil || entry.flags&flagSameKey == 0 {
+			slices.Reverse(key.Versions)
+			return key, nil
+		}
+		count := len(key.Versions)
+		if count == 0 || count == MaxKeyVersions || entry.flags&flagNoVersion != 0 || !bytes.Equal(entry.key, key.Key) ||
+			entry.Version.Version.Compare(key.Versions[count-1].Version) >= 0 {
+			return nil, fmt.Errorf("%w: the versions of key %.64q at offset %d are out of order or too many", ErrDamaged, key.Key, c.offset)
+		}
+	}
+}
+
+// GetLocation returns the location of the key that Next would return.
+func (c *Cursor) GetLocation() Location {
+	return makeLocation(c.offset, 0) + Location(c.index)
+}
+
+// Seek continues at a result of GetLocation.
+func (c *Cursor) Seek(location Location) {
+	c.offset, c.index, c.lastKey = location.getPageOffset(), location.getIndex(), c.lastKey[:0]
+}
+
+// ReadVersion returns the version at location with its record, and its key. Both are valid until the next call of a method.
+// It reads one page, unless that is one of the last two, and does not move the cursor.
+func (c *Cursor) ReadVersion(location Location) ([]byte, *Version, error) {
+	if err := c.loadPage(location.getPageOffset()); err != nil {
+		return nil, nil, err
+	}
+	index := location.getIndex()
+	if index >= len(c.page.entries) || c.page.entries[index].flags&flagNoVersion != 0 {
+		return nil, nil, fmt.Errorf("%w: the page at offset %d has no version %d", ErrDamaged, c.page.offset, index)
+	}
+	return c.page.entries[index].key, &c.page.entries[index].Version, nil
+}

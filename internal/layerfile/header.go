@@ -1,0 +1,186 @@
+package layerfile
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/purgeproof"
+)
+
+const (
+	magic          = "dagkv layer"
+	maxHeaderBytes = 32 << 20
+	maxAuthorCount = 1 << 18
+	// maxAuthorListBytes limits the sum of the sizes of the distinct authors.
+	maxAuthorListBytes = 8 << 20
+)
+
+// tableEntry is a writer of the context or of a version. A version has the index of its entry, and the difference to its count.
+type tableEntry struct {
+	ContextEntry
+	// authorIndex is that of the author of most of the writer's versions.
+	authorIndex uint32
+}
+
+// File is an open layer. It is safe for concurrent use if its input is.
+type File struct {
+	// Header must not be modified. Its Context is nil after ReleaseContext.
+	Header
+	// KeyCount is the number of keys.
+	KeyCount uint64
+
+	input             io.ReaderAt
+	size, firstOffset int64
+	// baseTime predicts the first time of each page.
+	baseTime uint64
+	codes    [columnCount]code
+	authors  [][]byte
+	// writers are those that a version refers to.
+	writers []tableEntry
+}
+
+// Open reads the header of a layer of size bytes.
+func Open(input io.ReaderAt, size int64) (*File, error) { return open(input, size, true) }
+
+// ReadHeader is Open for only the Header, without its Context. It skips the tables, which take most of the time.
+func ReadHeader(input io.ReaderAt, size int64) (*Header, error) {
+	f, err := open(input, size, false)
+	if err != nil {
+		return nil, err
+	}
+	return &f.Header, nil
+}
+
+func open(input io.ReaderAt, size int64, readsTables bool) (*File, error) {
+	frames := frameReader{input: input, size: size}
+	payload, end, err := frames.readFrame(0, maxHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	f, reader := &File{input: input, size: size, firstOffset: end}, codec.NewReader(payload)
+	if string(reader.Next(len(magic))) != magic || reader.Uint() != Format {
+		return nil, fmt.Errorf("%w: the file is not a layer of format %d", ErrDamaged, Format)
+	}
+	f.readFields(reader)
+	if f.KeyCount, f.baseTime = reader.Uint(), reader.Uint(); readsTables {
+		f.readTables(reader)
+	}
+	if reader.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, reader.Err())
+	}
+	return f, nil
+}
+
+// ReleaseContext frees the memory of Header.Context, which no Cursor needs. It must not run concurrently with a use of that field.
+func (f *File) ReleaseContext() { f.Context = nil }
+
+// append appends all but the context.
+func (h *Header) append(buffer []byte) []byte {
+	for _, cut := range []*Cut{&h.FromCut, &h.ToCut} {
+		buffer = codec.AppendUints(append(buffer, cut.ID[:]...), cut.Number, cut.Time)
+	}
+	buffer = codec.AppendUints(append(buffer, h.Genesis[:]...), h.FromBlockCount, h.BlockCount, uint64(len(h.From)))
+	for _, head := range h.From {
+		buffer = head.Dot.Append(append(buffer, head.ID[:]...))
+	}
+	buffer = codec.AppendUints(buffer, uint64(len(h.Heads)))
+	for _, head := range h.Heads {
+		buffer = head.Dot.Append(append(buffer, head.Hash[:]...))
+	}
+	buffer = codec.AppendUints(h.Claims.Append(codec.AppendBool(buffer, h.HasDotless)), uint64(len(h.Collected)))
+	for _, dot := range h.Collected {
+		buffer = dot.Append(buffer)
+	}
+	return codec.AppendUints(append(buffer, h.Model.ID[:]...), uint64(h.Model.Size), h.FirstNumber)
+}
+
+func (h *Header) readFields(reader *codec.Reader) {
+	const minDotBytes = 9
+	readDot := func() block.Dot {
+		dot := block.ReadDot(reader)
+		if !dot.IsValid() {
+			reader.Failf("dot %s is invalid", dot)
+		}
+		return dot
+	}
+	for _, cut := range []*Cut{&h.FromCut, &h.ToCut} {
+		reader.Fill(cut.ID[:])
+		cut.Number, cut.Time = reader.Uint(), reader.Uint()
+	}
+	reader.Fill(h.Genesis[:])
+	h.FromBlockCount, h.BlockCount = reader.Uint(), reader.Uint()
+	for range reader.Count(reader.Len() / (len(block.ID{}) + minDotBytes)) {
+		var id block.ID
+		reader.Fill(id[:])
+		h.From = append(h.From, block.Ref{ID: id, Dot: readDot()})
+	}
+	for range reader.Count(reader.Len() / (len(block.Hash{}) + minDotBytes)) {
+		var hash block.Hash
+		reader.Fill(hash[:])
+		h.Heads = append(h.Heads, block.Link{Hash: hash, Dot: readDot()})
+	}
+	h.HasDotless, h.Claims = reader.Bool(), purgeproof.ReadClaims(reader)
+	for i := range h.Claims {
+		h.Claims[i].Signature = bytes.Clone(h.Claims[i].Signature)
+	}
+	for range reader.Count(reader.Len() / minDotBytes) {
+		h.Collected = append(h.Collected, readDot())
+	}
+	reader.Fill(h.Model.ID[:])
+	h.Model.Size, h.FirstNumber = int64(reader.Count(1<<30)), reader.Uint()
+	if len(h.Heads) == 0 || h.BlockCount > block.MaxTime || h.FromBlockCount > block.MaxTime {
+		reader.Failf("a layer from %d to %d blocks has %d heads", h.FromBlockCount, h.BlockCount, len(h.Heads))
+	}
+}
+
+// readTables reads the codes, and reverses Writer.listTableFields.
+func (f *File) readTables(header *codec.Reader) {
+	for i := range f.codes {
+		f.codes[i] = readCode(header)
+	}
+	authorCount, usedCount := header.Count(maxAuthorCount), header.Count(MaxWriterCount)
+	unusedCount := header.Count(MaxWriterCount - usedCount)
+	r := fieldReader{bitReader{data: header.Rest()}, &f.codes}
+	var texts, author []byte
+	for ; len(f.authors) < authorCount && !r.isInvalid; r.isInvalid = r.isInvalid || len(texts) > maxAuthorListBytes {
+		start := len(texts)
+		texts = r.appendText(texts, authorColumns, author, block.MaxAuthorBytes)
+		author = texts[start:]
+		f.authors = append(f.authors, author)
+	}
+	for i, author := range f.authors {
+		f.authors[i], texts = texts[:len(author):len(author)], texts[len(author):]
+	}
+	var entry tableEntry
+	for i := 0; i < usedCount+unusedCount && !r.isInvalid; i++ {
+		entry = tableEntry{ContextEntry: ContextEntry{Writer: entry.Writer + block.Writer(r.read(columnTableWriter)), Count: r.read(columnTableCount)}}
+		if r.readBits(1) == 1 {
+			entry.Check = uint32(r.readBits(32))
+			f.Context = append(f.Context, entry.ContextEntry)
+		}
+		if i < usedCount {
+			entry.authorIndex = uint32(r.readCount(columnAuthorIndex, authorCount-1))
+			f.writers = append(f.writers, entry)
+		}
+	}
+	slices.SortFunc(f.Context, func(a, b ContextEntry) int { return cmp.Compare(a.Writer, b.Writer) })
+	if r.isInvalid || r.countUnreadBytes() > 0 || !isValidContext(f.Context) {
+		header.Failf("the tables of %d authors and %d writers are invalid", authorCount, usedCount+unusedCount)
+	}
+}
+
+func isValidContext(entries []ContextEntry) bool {
+	var previous block.Writer
+	for _, entry := range entries {
+		if entry.Writer <= previous || entry.Count > block.MaxSequence {
+			return false
+		}
+		previous = entry.Writer
+	}
+	return true
+}

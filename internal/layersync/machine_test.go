@@ -1,0 +1,76 @@
+package layersync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/download"
+)
+
+var (
+	start        = time.Unix(1e9, 0)
+	withoutRelay = Conditions{MayStart: true, MayContinue: true}
+	withRelay    = Conditions{MayStart: true, MayContinue: true, HasRelay: true}
+	withSender   = Conditions{MayStart: true, MayContinue: true, HasRelay: true, HasSender: true}
+)
+
+// runMachine returns a plan with current after duration, in which each second has had the next of conditions.
+func runMachine(current progress, duration time.Duration, conditions ...Conditions) (*machine, time.Time) {
+	m, now := &machine{}, start
+	m.start(now, phaseMerging, "relay")
+	for i := 0; now.Sub(start) < duration; i++ {
+		now = now.Add(time.Second)
+		m.recordProgress(now, current)
+		m.update(now, conditions[i%len(conditions)])
+	}
+	return m, now
+}
+
+func TestMachineDecides(t *testing.T) {
+	waiting, refused := progress{awaitsRelay: true}, progress{awaitsRelay: true, isRefused: true}
+	for _, test := range []struct {
+		name                         string
+		progress                     progress
+		duration                     time.Duration
+		conditions                   []Conditions
+		pausesFetches, isUnavailable bool
+	}{
+		{"a cut", waiting, download.SenderReturnTimeout - time.Second, []Conditions{withoutRelay}, true, false},
+		{"an outage", waiting, time.Hour, []Conditions{withoutRelay}, false, false},
+		{"complete files in an outage", progress{isComplete: true}, time.Hour, []Conditions{withoutRelay}, true, false},
+		{"a refusal by the sender", refused, time.Second, []Conditions{withSender}, true, true},
+		{"a refusal by another relay", refused, time.Second, []Conditions{withRelay}, true, false},
+		{"a lasting refusal by another relay", refused, download.SenderReturnTimeout, []Conditions{withRelay}, true, true},
+		{"a silent relay", waiting, stallTimeout, []Conditions{withSender}, true, true},
+		{"a silent relay on short connections", waiting, 3 * stallTimeout, []Conditions{withSender, withSender, withoutRelay, withSender}, true, true},
+		{"upload only", waiting, time.Second, []Conditions{{HasRelay: true}}, false, false},
+	} {
+		if m, now := runMachine(test.progress, test.duration, test.conditions...); m.pausesFetches() != test.pausesFetches || m.isUnavailable(now) != test.isUnavailable {
+			t.Errorf("%s: pausesFetches = %t and isUnavailable = %t, expected the opposite of one", test.name, m.pausesFetches(), m.isUnavailable(now))
+		}
+	}
+}
+
+func TestFailureDelaysOnlyTheNextOffer(t *testing.T) {
+	m, now := runMachine(progress{}, time.Second, withSender)
+	m.recordFailure(now)
+	if m.end(); m.pausesFetches() || m.acceptsOffer(now) || !m.acceptsOffer(now.Add(retryPolicy.Min)) {
+		t.Errorf("the machine is %+v, expected fetches at once and an offer after %v", m, retryPolicy.Min)
+	}
+}
+
+func TestOnlyARecentWholePlanDelaysTheNextOffer(t *testing.T) {
+	for _, test := range []struct {
+		senderName                string
+		duration                  time.Duration
+		isTruncated, acceptsOffer bool
+	}{{"relay", time.Second, false, false}, {"relay", stallTimeout, false, true}, {"relay", time.Second, true, true}, {"", time.Second, false, true}} {
+		m, now := &machine{}, start.Add(test.duration)
+		m.start(start, phaseMerging, test.senderName)
+		m.isTruncated = test.isTruncated
+		m.recordInstallation(now)
+		if m.end(); m.acceptsOffer(now) != test.acceptsOffer {
+			t.Errorf("%+v: acceptsOffer = %t", test, m.acceptsOffer(now))
+		}
+	}
+}

@@ -1,0 +1,8 @@
+package memorylimit
+
+const MaxHeapBytes = maxHeapBytes
+
+var (
+	IsTabletProcess = &isTabletProcess
+	ReadMetric      = readMetric
+)

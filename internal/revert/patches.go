@@ -1,0 +1,177 @@
+package revert
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/api"
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/document"
+	"github.com/norvane/dagkv/internal/keyhistory"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// documentReverter undoes the selected patches of one key leaf by leaf, also those that later patches have merged.
+type documentReverter struct {
+	*reverter
+	key  []byte
+	live []store.Entry
+	// origin is that of the version that would win without the selected writes.
+	origin    document.Origin
+	reversion document.Reversion
+	// heads are the versions of origin that are live, or that only selected versions of other origins supersede.
+	heads []block.Version
+}
+
+// planDocument completes operation, whose Kept has the unselected live versions, for a key whose target is a JSON object.
+// It returns document.ErrNotDocument for another target, and document.ErrTooLarge if the versions do not merge.
+func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, target *keyhistory.Step) (Outcome, error) {
+	var merged document.Document
+	if err := merged.Parse(target.Value, target.BlockVersion.Time); err != nil {
+		return "", err
+	}
+	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
+	if err := d.mergeHeads(); err != nil {
+		return "", err
+	}
+	if err := d.undoPatches(); err != nil {
+		return "", err
+	}
+	kept := slices.DeleteFunc(slices.Clone(operation.Kept), func(version block.Version) bool { return slices.Contains(d.heads, version) })
+	if !d.reversion.IsChanged() && len(kept)+len(d.heads) == len(live) && !slices.ContainsFunc(d.heads, d.isSuperseded) {
+		if len(operation.Kept) == len(live) {
+			return Edited, nil
+		}
+		return Unchanged, nil
+	}
+	err := d.reversion.Finish(merged.NextDot(document.Dot{}, time.Now().UnixMilli()))
+	if err == nil {
+		operation.Value, err = merged.EncodeStored(api.MaxValueBytes)
+	}
+	if errors.Is(err, document.ErrTooLarge) {
+		// The reverted device may have filled the document on purpose. A put resets its writers, and keeps each unselected version as a conflict.
+		if operation.Value = merged.EncodeObject(); len(operation.Value) <= api.MaxValueBytes {
+			return Restored, nil
+		}
+	}
+	if err == nil {
+		operation.Kept = kept
+	}
+	return Restored, err
+}
+
+func (d *documentReverter) isSuperseded(version block.Version) bool {
+	return !slices.ContainsFunc(d.live, func(entry store.Entry) bool { return entry.Version == version })
+}
+
+// parseVersion reports whether step is a version of d.origin, which it parses into parsed.
+func (d *documentReverter) parseVersion(parsed *document.Document, step *keyhistory.Step) bool {
+	return !step.Deleted && parsed.Parse(step.Value, step.BlockVersion.Time) == nil && d.origin.Matches(parsed.GetOrigin())
+}
+
+func (d *documentReverter) mergeHeads() error {
+	walk, err := d.startWalk(d.key, d.live)
+	if err != nil {
+		return err
+	}
+	var parsed document.Document
+	walk.isRetained = func(step *keyhistory.Step) bool { return d.parseVersion(&parsed, step) }
+	for {
+		step, isCertain, err := walk.findNext()
+		switch {
+		case step == nil || err != nil:
+			return err
+		case !step.HasContent:
+			return errHistoryPruned
+		case !d.parseVersion(&parsed, step):
+			continue
+		case !isCertain:
+			return errHistoryPruned
+		case len(d.heads) == 0:
+			err = d.reversion.Document.Parse(bytes.Clone(step.Value), step.BlockVersion.Time)
+		default:
+			_, err = d.reversion.Document.Merge(step.Value, step.BlockVersion.Time)
+		}
+		if d.heads = append(d.heads, step.BlockVersion); err != nil {
+			return err
+		}
+	}
+}
+
+// undoPatches reads the versions since options.Since, the newest first, and those that they supersede.
+func (d *documentReverter) undoPatches() error {
+	d.walk.Start(d.table.Store, d.key, d.live)
+	d.walk.AddPending(d.heads)
+	var unselected []block.Version
+	for len(d.walk.Pending) > 0 {
+		version := d.walk.RemoveNext()
+		if !d.isSelected(d.options.Author, api.ConvertBlockTime(version.Time)) {
+			unselected = append(unselected, version)
+			continue
+		}
+		step, err := d.readVersion(version)
+		switch {
+		case err != nil:
+		case d.isSelected(step.Author, step.WriteTime):
+			err = d.undoVersion(step)
+		case !step.HasBlock && d.gapEnd > d.unselectedEnd:
+			err = errHistoryPruned // It may have merged a selected patch.
+		default:
+			unselected = append(unselected, version)
+		}
+		if err != nil {
+			return err
+		}
+		d.walk.AddPending(step.SupersededVersions)
+	}
+	var parsed document.Document
+	for i := 0; i < len(unselected) && d.reversion.IsChanged(); i++ {
+		step, err := d.readContent(unselected[i])
+		if err != nil {
+			return err
+		}
+		if d.parseVersion(&parsed, &step) {
+			d.reversion.Exclude(&parsed)
+		}
+	}
+	return nil
+}
+
+func (d *documentReverter) readContent(version block.Version) (keyhistory.Step, error) {
+	step, err := d.readVersion(version)
+	if err == nil && !step.HasContent {
+		err = errHistoryPruned
+	}
+	return step, err
+}
+
+// undoVersion ignores a put. Its value stays if an unselected patch builds on it.
+func (d *documentReverter) undoVersion(step keyhistory.Step) error {
+	var after, before, parsed document.Document
+	if step.Value = bytes.Clone(step.Value); !d.parseVersion(&after, &step) || !after.IsPatched() {
+		return nil
+	}
+	if err := d.checkSelected(step); err != nil {
+		return err
+	}
+	hasBefore := false
+	for _, version := range slices.Backward(step.SupersededVersions) {
+		superseded, err := d.readContent(version)
+		switch {
+		case err != nil || !d.parseVersion(&parsed, &superseded):
+		case hasBefore:
+			_, err = before.Merge(superseded.Value, version.Time)
+		default:
+			hasBefore, err = true, before.Parse(bytes.Clone(superseded.Value), version.Time)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if hasBefore || after.HasOnlyOwnEdits() {
+		d.reversion.Undo(&after, &before)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// addCuts waits until both relays have count more cuts.
+func (f *layerFleet) addCuts(count int) {
+	for cut := range count {
+		f.relays[0].writeRecords(cut*layerCutBlocks, layerCutBlocks, 100+cut)
+		f.maintainFor(2 * time.Second)
+	}
+}
+
+// skipTime lets duration pass in steps of a minute, and connects the relays again.
+func (f *layerFleet) skipTime(duration time.Duration) {
+	f.relays[0].disconnect()
+	for range duration / time.Minute {
+		f.now = f.now.Add(time.Minute)
+		f.stepWithMaintenance()
+	}
+	f.connect(f.relays[0], f.relays[1])
+	f.maintainFor(5 * time.Second)
+}
+
+func TestDownloadKeepsItsLayersAfterTheNewestHasExpired(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	f.addCuts(1)
+	f.startDownload().close(errors.New("cut"))
+	f.addCuts(17)
+	f.skipTime(20 * time.Minute)
+	f.connect(f.tablet, f.relays[0])
+	f.finish(2)
+}
+
+func TestCutBeforeTheStartingCutKeepsTheReceivedLayers(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	link := f.connect(f.tablet, f.relays[0])
+	link.holdsFrame = func(frame []byte) bool { return frame[0] == wire.GetKind(&wire.End{}) }
+	f.maintainUntil(time.Minute, "the tablet has a plan", func() bool { return f.tablet.layerClient.GetStatus().HasPlan })
+	f.maintainFor(100 * time.Millisecond)
+	// The files overtake the end of the fetch, as they do while the blocks wait for credit.
+	for f.tablet.layerClient.GetStatus().ReceivedBytes*2 <= f.tablet.layerClient.GetStatus().TotalBytes {
+		link.sent = slices.DeleteFunc(link.sent, link.holdsFrame)
+		link.bytesPerStep = 200
+		f.stepWithMaintenance()
+	}
+	totalBytes := f.tablet.layerClient.GetStatus().TotalBytes
+	link.close(errors.New("cut"))
+	f.maintainFor(2 * time.Second)
+	f.connect(f.tablet, f.relays[0])
+	f.finish(1)
+	f.requireFileBytes(totalBytes * 101 / 100)
+}
+
+func TestOfferOfMergedLayersIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	root, relay := f.relays[0], f.relays[1]
+	if role, _ := root.findLibraryRole(); !role.IsRoot {
+		root, relay = relay, root
+	}
+	// The relay merges a block of its own just before the last blocks of the newest cut, and then takes a tablet's state.
+	f.maintainFor(time.Second)
+	relay.write("late", 1)
+	root.writeRecords(0, 10, 31)
+	requireNoError(t, errors.Join(root.store.Sync(), root.layers.BuildAll(t.Context(), f.now)))
+	f.tablet.copyLog(root)
+	f.maintainFor(5 * time.Second)
+	other := f.addNode("other", false)
+	other.copyLog(root)
+	other.write("pruned", layerCutBlocks/2)
+	relay.takeStateOf(other)
+	link := f.connect(f.tablet, relay)
+	f.maintainFor(30 * time.Second)
+	if count := link.countSent(&wire.LayerOffer{}); count > 5 || !f.tablet.hasKey("late/0") {
+		t.Errorf("the relay has sent %d offers, and the tablet has its block: %t", count, f.tablet.hasKey("late/0"))
+	}
+}
+
+func TestLayersKeepAHeadThatTheRelayLacks(t *testing.T) {
+	t.Parallel()
+	for _, isLegacy := range []bool{true, false} {
+		f := newLayerFleet(t)
+		dot := block.Dot{}
+		if !isLegacy {
+			dot = f.tablet.store.View().Heads[0].Dot
+			dot.Sequence++
+		}
+		f.tablet.writeBlock(dot, uint64(f.now.UnixMilli()), "unsent")
+		head := f.tablet.store.View().Heads[0]
+		f.relays[0].SetDownloadsPaused(true)
+		f.connect(f.tablet, f.relays[0])
+		f.maintainFor(20 * time.Second)
+		if !slices.ContainsFunc(f.tablet.store.View().Heads, func(other store.Head) bool { return other.Hash == head.Hash }) {
+			t.Errorf("isLegacy %t: the tablet has dropped its head, layers %d, has key %t", isLegacy, f.tablet.CountLayerInstallations(), f.tablet.hasKey("unsent"))
+		}
+		f.tablet.disconnect()
+		f.relays[0].SetDownloadsPaused(false)
+		f.connect(f.tablet, f.relays[0])
+		f.converge(2 * time.Minute)
+		f.maintainFor(2 * time.Minute)
+		_, found, _ := f.relays[0].store.FindPosition(head.Hash.ID())
+		if !found || !f.relays[0].hasKey("unsent") || !f.tablet.hasKey("unsent") {
+			t.Errorf("isLegacy %t: relay has block %t, key %t; tablet %t", isLegacy, found, f.relays[0].hasKey("unsent"), f.tablet.hasKey("unsent"))
+		}
+	}
+}
