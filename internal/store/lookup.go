@@ -38,17 +38,26 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	}
 	if ref.Dot.IsLegacy() {
 		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, ref.ID))
-		if found = value != nil; !found && err == nil {
-			_, found, err = s.findStored(s.GetLatestView(), ref.ID)
+		if value != nil || err != nil {
+			return unknownPosition, value != nil, err
 		}
-		return unknownPosition, found, err
+		return s.findStoredAsMerged(s.GetLatestView(), ref.ID)
 	}
 	if found, err = s.isCounted(causal.Unstored, ref.Dot); found {
 		if view := s.GetLatestView(); view.knowsAllHashes() {
-			_, found, err = s.findStored(view, ref.ID)
+			return s.findStoredAsMerged(view, ref.ID)
 		}
 	}
 	return unknownPosition, found, err
+}
+
+// findStoredAsMerged is findStored with unknownPosition for a filled block. A block of the log keeps its position,
+// since it may have committed after the caller's first lookup, and not be durable.
+func (s *Store) findStoredAsMerged(view *View, id block.ID) (position uint64, found bool, err error) {
+	if position, found, err = s.findStored(view, id); !found || IsFilledPosition(position) {
+		position = unknownPosition
+	}
+	return position, found, err
 }
 
 // findCovered is findMerged for a block whose dot is known, unlike that of a CID. It also finds each block with the zero dot that a hole may have.
