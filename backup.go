@@ -29,21 +29,15 @@ import (
 // That of a relay has all its attachments, and that of a tablet the pinned ones.
 // It fails with ErrDamaged, before any output, while the node has damage that it has not repaired.
 //
-// On the Node that Open has returned it also has the statements and all other datasets, each consistent by itself.
-// Beside other datasets, it leaves out one that is still joining, and so has served nothing.
+// It has the statements, and on the Node that Open has returned all datasets, each consistent by itself. On another Node it has
+// that dataset, under its name. It fails with ErrNotReady while one of those datasets is joining or recovering.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	nodes, err := n.listCoveredNodes()
 	if err != nil {
 		return err
 	}
-	if len(nodes) > 1 {
-		nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.gate.GetRun().Replica.State() == syncer.StateJoining })
-	}
-	if len(nodes) == 0 {
-		return fmt.Errorf("%w: no dataset has caught up with its peers", ErrNotReady)
-	}
-	links := n.directory.Root.GetChild(layout.BackupDirectoryName)
-	first := archive.NewBackup(n.directory.Root, links)
+	// The root of an archive is the default dataset, which is empty unless nodes has it.
+	first := archive.NewBackup(n.directory.Root, n.directory.Root.GetChild(layout.BackupDirectoryName))
 	var others []archive.Dataset
 	defer func() {
 		for _, started := range append(others, archive.Dataset{Backup: first}) {
@@ -57,28 +51,49 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		switch backup, err := node.startBackup(ctx); {
 		case err != nil:
 			return n.nameDataset(node, err)
-		case node == n:
+		case node == n.root:
 			first = backup
 		default:
 			others = append(others, archive.Dataset{Name: node.name, Backup: backup})
 		}
 	}
-	// A fleet that is restored as a whole has no peer left to learn them from.
-	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
-		err = errors.Join(first.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...)),
-			first.Attach(revocation.SignerFileName, []byte(n.credentials.FleetID())))
-	}
-	if statements := n.statements.Set.List(); len(statements) > 0 && n == n.root && err == nil {
-		err = first.Attach(storage.BackupFileName, statement.EncodePEM(statements...))
-	}
-	if err != nil {
+	n.attachRecords(first)
+	if err := n.checkGrantedAreCovered(nodes); err != nil {
 		return err
 	}
 	return first.WriteArchive(cancellableWriter{ctx, n.gate.Closing, output}, others...)
 }
 
+// attachRecords adds the revocations and the statements. A fleet that is restored as a whole has no peer left to learn them from.
+func (h *host) attachRecords(backup *store.Backup) {
+	if statements := h.statements.Set.List(); len(statements) > 0 {
+		backup.Attach(storage.BackupFileName, statement.EncodePEM(statements...))
+	}
+	if h.statements.Set.IsDefaultClosed() {
+		backup.Attach(storage.ClosedFileName, nil)
+	}
+	if revocations := h.overlay.ListRevocations(); len(revocations) > 0 {
+		backup.Attach(revocation.BackupFileName, identity.EncodeRevocations(revocations...))
+		backup.Attach(revocation.SignerFileName, []byte(h.credentials.FleetID()))
+	}
+}
+
+// checkGrantedAreCovered fails if the backup of all datasets lacks one that the statements give this device, but that was not open yet.
+func (n *Node) checkGrantedAreCovered(covered []*Node) error {
+	if n != n.root {
+		return nil
+	}
+	for _, name := range n.statements.Set.ListDatasets(n.describeSelf()) {
+		isGranted := n.statements.Set.GetRights(n.describeSelf(), name).Access != statement.AccessNone
+		if isGranted && !slices.ContainsFunc(covered, func(node *Node) bool { return node.name == name }) {
+			return fmt.Errorf("dataset %q: %w: it is still opening", name, ErrNotReady)
+		}
+	}
+	return nil
+}
+
 func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error) {
-	err = n.gate.UseData(ctx, func() (err error) {
+	start := func() (err error) {
 		ctx, cancel := n.gate.DeriveContext(ctx)
 		defer cancel()
 		// The backup omits the retired stores.
@@ -89,13 +104,38 @@ func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error
 		if backup, err = n.gate.Store.StartCheckedBackup(ctx); err != nil {
 			return err
 		}
+		if n.isRelay() {
+			backup.SetRelayOrigin()
+		}
 		// The content of each reference in the backup was stored before it.
-		if err = n.gate.Attachments.LinkFiles(layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err != nil {
+		if err = n.gate.Attachments.LinkFiles(layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err == nil {
+			err = backup.ListLinks() // An erasure of the dataset removes the links, but waits for this call.
+		}
+		if err != nil {
 			return errors.Join(err, backup.Close())
 		}
 		return nil
-	})
+	}
+	// A restored dataset without rights cannot become ready, and has all that its backup had.
+	if n.readUngrantedOrigin() != archive.OriginLocal && n.gate.GetRun().Replica.State() == syncer.StateRecovering {
+		err = n.gate.UseStore(start)
+	} else {
+		err = n.gate.UseData(ctx, start)
+	}
 	return backup, err
+}
+
+// readUngrantedOrigin returns the origin of the dataset's directory if this device has no rights in it, and otherwise archive.OriginLocal.
+func (n *Node) readUngrantedOrigin() archive.Origin {
+	if n.statements.Set.GetRights(n.describeSelf(), n.name).MayConnect() {
+		return archive.OriginLocal
+	}
+	return n.directory.ReadOrigin(n.name)
+}
+
+// isUngrantedRelayCopy reports whether this is a tablet that has the dataset only from a relay's backup, and so must not serve it.
+func (n *Node) isUngrantedRelayCopy() bool {
+	return !n.isRelay() && n.readUngrantedOrigin() == archive.OriginRelayBackup
 }
 
 type cancellableWriter struct {

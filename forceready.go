@@ -14,7 +14,8 @@ const forceReadyTimeout = 10 * time.Second
 
 // ForceReady ends the wait of a joining or recovering node, as Options.ForceReady does at Open, and returns once the node serves
 // data. Reads may then return older values than before. It has no effect on a ready node, and returns ErrNotReady
-// for one without any block. After ErrStorage, the node becomes ready as soon as its disk accepts that state.
+// for one without any block, and ErrForbidden on a tablet that has the dataset from a relay's backup and without a grant.
+// After ErrStorage, the node becomes ready as soon as its disk accepts that state.
 func (n *Node) ForceReady() error {
 	run := n.gate.GetRun()
 	if err := n.gate.UseRun(run, func() error {
@@ -22,6 +23,9 @@ func (n *Node) ForceReady() error {
 			return fmt.Errorf("%w: it has no block to serve, and must first reach a peer", ErrNotReady)
 		}
 		if run.Replica.State() != syncer.StateReady {
+			if n.isUngrantedRelayCopy() {
+				return fmt.Errorf("%w: this device has no grant for %q", ErrForbidden, n.name)
+			}
 			n.logger.Warn("forced to be ready; reads may return older values than before")
 			run.Replica.ForceReady()
 		}

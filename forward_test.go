@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
@@ -138,7 +139,9 @@ func TestForwardOnARelayThatTookASnapshotRevivesNoValue(t *testing.T) {
 	if pruned.Status().PrunedBlocks == 0 {
 		t.Fatal("the tablet has taken no snapshot")
 	}
-	requireNoError(t, dagkv.Restore(filepath.Join(fleet.options["second"].DataDirectory, "datasets", "north"), &archive))
+	restoredDirectory := t.TempDir()
+	requireNoError(t, errors.Join(dagkv.Restore(restoredDirectory, &archive),
+		os.Rename(filepath.Join(restoredDirectory, "datasets"), filepath.Join(fleet.options["second"].DataDirectory, "datasets"))))
 	second = fleet.openReady("second", identity.RoleRelay, relay)
 	descriptor := fleet.signDescriptor("north", relay, second)
 	requireNoError(t, errors.Join(relay.AddStatement(descriptor), second.AddStatement(descriptor)))

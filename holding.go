@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dataset"
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/overlay"
@@ -65,6 +66,10 @@ func (h heldNode) GetProgress() dataset.Progress {
 		IsCurrent: replica.State() == syncer.StateReady && download.IsInFlight() && status.SnapshotBytes == 0,
 	}
 }
+
+func (h heldNode) IsReady() bool { return h.gate.GetRun().Replica.State() == syncer.StateReady }
+
+func (h heldNode) GetGenesis() block.ID { return h.gate.GetRun().Store.View().Genesis.ID() }
 
 func (h heldNode) GetContent(ctx context.Context) (content dataset.Content, err error) {
 	err = h.gate.UseStore(func() error {

@@ -37,7 +37,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound: options.ListenAddress != "" && (isRelay && !n.isUnlistedRelay(n.credentials.Name) || !n.hasSeeds()),
 		// The operator has accepted the state at Open, not what a later rebuild leaves or a later grant brings.
-		ForceReady: options.ForceReady && !n.hasStarted.Load() && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
+		ForceReady: options.ForceReady && !n.hasStarted.Load() && earlierCounters.IndexRebuilds == 0 && !n.isUngrantedRelayCopy(), Logger: n.logger,
 		RetentionAge: max(0, options.RetentionAge), EraseDerived: run.Indexes.Erase,
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
 		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: options.getTombstoneRetention(isRelay),

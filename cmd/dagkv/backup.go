@@ -3,15 +3,18 @@ package main
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
 )
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup [FILE]",
 		Short: "Save a consistent archive of a running node",
-		Long:  "Save a consistent tar archive of a running node, for \"dagkv restore\". It has all its datasets, and no credentials.",
+		Long:  "Save a consistent tar archive of a running node, for \"dagkv restore\". It has no credentials, and all datasets\nunless --dataset names one. It fails while one of them is not ready, and then leaves an existing FILE as it is.",
 		Args:  acceptArgumentOrFlag("out"),
 	}
 	outputFile := addOutputFlag(command)
@@ -22,10 +25,16 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		var prunedCount uint64
+		var omittedCount int
 		for i := range node.Datasets {
-			if session.dataset == "" || session.dataset == node.Datasets[i].Name {
+			if slices.Contains([]string{"", dagkv.DefaultDataset, node.Datasets[i].Name}, session.dataset) {
 				prunedCount += node.Datasets[i].Status.PrunedBlocks
+			} else {
+				omittedCount++
 			}
+		}
+		if omittedCount > 0 {
+			printWarning("this backup has only the dataset %q, and omits %d of the node's datasets", session.dataset, omittedCount)
 		}
 		if prunedCount > 0 {
 			printWarning("the history in this backup lacks %d pruned blocks", prunedCount)

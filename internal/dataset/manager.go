@@ -16,13 +16,17 @@ import (
 	"github.com/norvane/dagkv/internal/statement"
 )
 
-// Replica is an open dataset. Only SetDownloadsPaused and GetProgress are called concurrently with other methods.
+// Replica is an open dataset. Only SetDownloadsPaused, GetProgress and WaitUntilReady are called concurrently with other methods.
 type Replica interface {
 	// SetMode returns once no local write is in progress that mode forbids.
 	SetMode(mode Mode)
 	// SetDownloadsPaused stops or resumes the fetches, and keeps the connections.
 	SetDownloadsPaused(isPaused bool)
 	GetProgress() Progress
+	IsReady() bool
+	WaitUntilReady(ctx context.Context) error
+	// GetGenesis returns the zero ID without a merged block.
+	GetGenesis() block.ID
 	// GetContent fails while the content is unknown, as during a rebuild.
 	GetContent(ctx context.Context) (Content, error)
 	// HandOver returns once two ready relays that are not leaving, or the only one, have all data. In Mode.IsLeaving the replica is then disconnected, and can gain no other.

@@ -26,6 +26,8 @@ type plan struct {
 	departureSerial uint64
 	// awaitsSave delays a demotion, since a restart with the previous grant would accept writes that can never be uploaded.
 	awaitsSave bool
+	// descriptorCount repeats checkDefaultGenesis for each new descriptor. It is 0 for the other datasets.
+	descriptorCount int
 }
 
 func (m *Manager) makePlan(name string) plan {
@@ -33,6 +35,9 @@ func (m *Manager) makePlan(name string) plan {
 	p := plan{rights: set.GetRights(self, name), isExcluded: set.IsExcluded(self.Name, name)}
 	if descriptor := set.GetDescriptor(name); descriptor != nil {
 		p.genesis, p.isUnlisted = descriptor.GetGenesisID(), self.IsRelay && !descriptor.HasRelay(self.Name)
+	}
+	if name == statement.DefaultDataset {
+		p.descriptorCount = len(set.ListDescribed())
 	}
 	departure := set.Get(statement.DepartureKey(self.Name))
 	_, p.hasDeparted = departure.GetEntry(name)
@@ -138,6 +143,12 @@ func (w *worker) applyPlan(ctx context.Context, p plan) error {
 		w.setHeld(&held)
 		return held.Error
 	}
+	if held.Error = w.checkDefaultGenesis(); held.Error != nil {
+		w.startTurns(Mode{})
+		w.replica.SetMode(Mode{})
+		w.setHeld(&held)
+		return held.Error
+	}
 	held.Replica = w.replica
 	if isErased, err := w.eraseIfUnneeded(ctx, p); isErased || err != nil {
 		if err == nil {
@@ -148,11 +159,18 @@ func (w *worker) applyPlan(ctx context.Context, p plan) error {
 	if w.replica == nil {
 		return nil
 	}
+	if p.rights.MayConnect() {
+		w.clearOriginWhenReady(ctx)
+	}
 	mode := Mode{IsConnected: p.rights.MayConnect(), IsWritable: p.rights.Access == statement.AccessWrite, IsUnlisted: p.isUnlisted}
 	mode.IsLeaving = p.rights.IsLeaving() && p.rights.Access == statement.AccessNone
 	w.startTurns(mode)
 	w.replica.SetMode(mode)
 	w.setHeld(&held)
+	if w.isUngrantedCopy(ctx, p) {
+		w.markApplied(ctx)
+		return w.eraseUngrantedCopy(ctx)
+	}
 	if !p.rights.IsLeaving() || p.awaitsSave {
 		return nil
 	}

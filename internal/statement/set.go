@@ -122,11 +122,19 @@ func (s *Set) CountChanges() int {
 func (s *Set) ListChanges(first, end int) []*Statement {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	return s.listChanges(first, end)
+}
+
+func (s *Set) listChanges(first, end int) []*Statement {
 	return slices.DeleteFunc(slices.Clone(s.log[first:end]), func(listed *Statement) bool { return listed == nil })
 }
 
-// List returns all statements, in the order of their arrival.
-func (s *Set) List() []*Statement { return s.ListChanges(0, s.CountChanges()) }
+// List returns all statements of one moment, in the order of their arrival.
+func (s *Set) List() []*Statement {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.listChanges(0, len(s.log))
+}
 
 // ListBucket returns the statements of one bucket.
 func (s *Set) ListBucket(bucket int) []*Statement {

@@ -99,7 +99,8 @@ func (s *Store) StartBackup() (*Backup, error) {
 		return errors.Join(err, s.linkLayers(backup), backup.LinkIndex(s.index), s.journal.LinkFiles(backup.GetLinkDirectory()))
 	})
 	if err == nil {
-		err = errors.Join(backup.LinkFiles(layout.LogDirectoryName, names), s.attachLoss(backup))
+		s.attachLoss(backup)
+		err = backup.LinkFiles(layout.LogDirectoryName, names)
 	}
 	if unlock != nil {
 		unlock()

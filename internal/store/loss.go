@@ -27,11 +27,10 @@ func (s *Store) getArchivedLossName() string {
 	return fmt.Sprintf("loss-%x", sha256.Sum256([]byte(s.options.Author)))
 }
 
-func (s *Store) attachLoss(backup *Backup) error {
+func (s *Store) attachLoss(backup *Backup) {
 	if loss := s.GetLoss(); loss != (Loss{}) {
-		return backup.Attach(s.getArchivedLossName(), fmt.Appendf(nil, lossFormat, loss.LostCount, loss.ReissuedCount))
+		backup.Attach(s.getArchivedLossName(), fmt.Appendf(nil, lossFormat, loss.LostCount, loss.ReissuedCount))
 	}
-	return nil
 }
 
 // adoptLossFiles moves the report of a restored backup or of an earlier store format to the journal. The next start repeats it after a failure.

@@ -32,6 +32,8 @@ const (
 	RecordPrefix = "statements-"
 	// BackupFileName is a PEM file in Config.InboxDirectory. Open moves its statements to the control files.
 	BackupFileName = "statements.pem"
+	// ClosedFileName is an empty file in Config.InboxDirectory, by which a backup passes on statement.Set.CloseDefault. It stays there.
+	ClosedFileName = "default-closed"
 
 	shardCount = 1 + 16
 	// spareBytes has room for some statements to arrive on a full disk.
@@ -132,6 +134,11 @@ func describesDefault(s *statement.Statement) bool {
 }
 
 func (s *Store) loadBackup() error {
+	if _, err := s.config.FS.Stat(s.config.FS.PathJoin(s.config.InboxDirectory, ClosedFileName)); err == nil {
+		s.Set.CloseDefault()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	path := s.config.FS.PathJoin(s.config.InboxDirectory, BackupFileName)
 	data, err := fileutil.ReadFile(s.config.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {

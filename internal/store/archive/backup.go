@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -26,12 +28,16 @@ type Backup struct {
 	openLength  int64
 	// replacements has the unreadable pages of the log, by file name.
 	replacements map[string]Pages
+	// attached has the content of the files of Attach, by name.
+	attached map[string][]byte
+	// linked is nil before ListLinks, and then has the names of the files in each of archivedDirectories.
+	linked map[string][]string
 }
 
 // NewBackup returns a backup of the store in source that has no files yet. It keeps its links below linkRoot.
 func NewBackup(source, linkRoot layout.Directory) *Backup {
 	name := fmt.Sprintf("%x", rand.Uint64()) //nolint:gosec // It only has to differ between concurrent backups.
-	return &Backup{source: source, links: linkRoot.GetChild(name)}
+	return &Backup{source: source, links: linkRoot.GetChild(name), attached: map[string][]byte{}}
 }
 
 // SetOpenSegment limits the log file name to its first length bytes.
@@ -61,12 +67,23 @@ func (b *Backup) LinkIndex(indexDB *index.DB) error {
 }
 
 // Attach adds a file that Restore puts in layout.NetworkDirectoryName.
-func (b *Backup) Attach(name string, content []byte) error {
-	directory := b.links.GetChild(layout.NetworkDirectoryName)
-	if err := directory.FS.MkdirAll(directory.Path, 0o700); err != nil {
-		return err
+func (b *Backup) Attach(name string, content []byte) { b.attached[name] = content }
+
+// ListLinks fixes the files of the archive, so that WriteArchive fails if one is removed later. WriteArchive calls it if the caller has not.
+func (b *Backup) ListLinks() error {
+	if b.linked != nil {
+		return nil
 	}
-	return fileutil.WriteFile(directory.FS, directory.Join(name), content)
+	linked := map[string][]string{}
+	for _, directory := range archivedDirectories {
+		names, err := b.links.GetChild(directory).List()
+		if err != nil {
+			return fmt.Errorf("list the files of the backup: %w", err)
+		}
+		linked[directory] = slices.DeleteFunc(names, func(name string) bool { return !archivedFileName.MatchString(name) })
+	}
+	b.linked = linked
+	return nil
 }
 
 // Close removes the links.
@@ -96,17 +113,21 @@ func (b *Backup) WriteArchive(output io.Writer, datasets ...Dataset) error {
 }
 
 func (b *Backup) addFiles(archive tarWriter) error {
+	if err := b.ListLinks(); err != nil {
+		return err
+	}
 	if err := archive.addBytes(layout.FormatFileName, layout.MakeFormatText()); err != nil {
 		return err
 	}
 	for _, directory := range archivedDirectories {
-		names, err := b.links.GetChild(directory).List()
-		for i := 0; i < len(names) && err == nil; i++ {
-			if archivedFileName.MatchString(names[i]) {
-				err = b.addFile(archive, directory, names[i])
+		for _, name := range b.linked[directory] {
+			if err := b.addFile(archive, directory, name); err != nil {
+				return fmt.Errorf("write backup: %w", err)
 			}
 		}
-		if err != nil {
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.attached)) {
+		if err := archive.addBytes(path.Join(layout.NetworkDirectoryName, name), b.attached[name]); err != nil {
 			return fmt.Errorf("write backup: %w", err)
 		}
 	}

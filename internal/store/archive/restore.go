@@ -9,6 +9,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -101,11 +102,15 @@ func extractArchive(directory layout.Directory, input *bufio.Reader, formatText 
 	}
 }
 
+// createSubdirectories also gives directory OriginBackup.
 func createSubdirectories(directory layout.Directory) (err error) {
 	for _, name := range archivedDirectories {
 		err = errors.Join(err, directory.GetChild(name).Create())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return extractFile(directory.FS, getOriginPath(directory), strings.NewReader(""))
 }
 
 func syncSubdirectories(directory layout.Directory) (err error) {

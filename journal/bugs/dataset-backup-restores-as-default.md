@@ -1,0 +1,15 @@
+# The backup of one dataset was restored as `default`
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** After `backup --dataset north` and a restore, the relay sent north to tablets without a grant, as `default`. North itself stayed empty.
+
+**Cause.** The called node went to the root of the archive, and only the backup of all datasets had the statements.
+
+**Fix.** A dataset other than `default` is always below `datasets/NAME/`, and every backup has the statements. The CLI warns of the datasets that it omits.
+
+**Other places.** Such an archive of release 2bb644c has no name, and equals that of a fleet without datasets. It still restores. Once the node has a descriptor with its genesis, it disconnects `default`, and its error names the directory to restore into.
+
+**Cost.** Before the statements arrive, a node that is forced to be ready still serves such an old archive as `default`.
+
+**Tests.** `TestBackupOfOneDatasetRestoresUnderItsName`, `TestAnotherDatasetIsNotServedAsTheDefault` and `dataset_backup_restores_as_default`.
