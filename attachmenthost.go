@@ -53,6 +53,14 @@ func (h attachmentHost) IsCurrent() bool {
 	return h.node.hasStatus.Load() && h.node.gate.GetRun() == h.Run && h.node.Status().IsInSyncWithPeers()
 }
 
+func (h attachmentHost) IsIsolated() bool {
+	if !h.node.hasStatus.Load() || h.node.gate.GetRun() != h.Run {
+		return false
+	}
+	status := h.node.Status()
+	return (status.Health.Code == HealthReconnecting || status.Health.Code == HealthOffline) && status.LagBlocks+status.StagedBlocks+status.MissingBlocks == 0
+}
+
 func (h attachmentHost) MayDownload() bool { return h.node.getDatasetSyncMode() != SyncUploadOnly }
 
 func (h attachmentHost) CountOwnBlocks() (writtenCount, confirmedCount uint64) {

@@ -259,11 +259,12 @@ func TestDamagedAttachmentsAreReportedAndRepaired(t *testing.T) {
 		t.Fatalf("Verify = %+v, %v", report, err)
 	}
 
-	// The only copy is damaged. It delays no other file, and stays pinned until its key is deleted.
+	// Both copies on the tablet are damaged. That delays no other file, and the file stays pinned until its key is deleted.
 	lost := makePhoto(2, 200_000)
 	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
 	putPhoto(t, tablet, "lost", lost)
 	fleet.damagePhoto("tablet", lost, 100_000)
+	requireNoError(t, os.Truncate(fleet.getDuplicatePath("tablet", lost), 100_000))
 	putPhoto(t, tablet, "later", makePhoto(3, 1000))
 	requireNoError(t, errors.Join(tablet.SetSyncMode(dagkv.SyncFull), tablet.WaitForAttachment(newTestContext(t), "later")))
 	waitUntil(t, "the damage is found", func() bool { return tablet.Status().DamagedAttachments == 1 })

@@ -1,68 +1,129 @@
 package attachment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"time"
 
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
-// Verify reads each complete file, and passes each problem to report. The repair of a damaged file then begins.
-func (s *Service) Verify(ctx context.Context, report func(error)) (checkedCount uint64, err error) {
-	for _, store := range s.listStores() {
-		entries, err := store.List()
-		for i := 0; i < len(entries) && err == nil; i++ {
-			if entries[i].IsPartial {
-				continue
-			}
-			// A file may have been unpinned or removed meanwhile.
-			if problem := store.Verify(entries[i].Ref); problem == nil {
-				checkedCount++
-			} else if !errors.Is(problem, fs.ErrNotExist) {
-				report(fmt.Errorf("attachment: %w", problem))
-			}
-			err = context.Cause(ctx)
-		}
-		if err != nil {
-			return checkedCount, err
-		}
-	}
-	s.placement.RLock()
-	defer s.placement.RUnlock()
-	s.mutex.Lock()
-	pins := s.listPins()
-	s.mutex.Unlock()
-	for _, ref := range pins {
-		if !s.pinned.Has(ref) && !s.pinned.IsDamaged(ref) {
-			report(fmt.Errorf("attachment: the pinned file %s is missing", ref))
-		}
-	}
-	return checkedCount, nil
-}
+// backupCopyTimeout is how long a relay's backup waits for the files that it can fetch from a connected relay.
+const backupCopyTimeout = time.Minute
 
-// LinkFiles adds what a backup needs to the subdirectories of links: the pinned files, and on a relay all the others.
-func (s *Service) LinkFiles(links layout.Directory) error {
+// LinkFiles is LinkCheckedFiles until the service ends.
+func (s *Service) LinkFiles(links layout.Directory) error { return s.LinkCheckedFiles(s.ctx, links) }
+
+// LinkCheckedFiles adds what a backup needs to the subdirectories of links: the pinned files, and on a relay all the others. It hashes each one.
+// An earlier backup may have the last copy of a file. So the error wraps files.ErrDamaged while a referenced one is damaged or lost,
+// and files.ErrUnavailable while a relay lacks what a connected relay has.
+func (s *Service) LinkCheckedFiles(ctx context.Context, links layout.Directory) error {
+	s.findLostPins()
+	if err := s.refreshRecord(ctx, true); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.waitForRefill(ctx), s.checkRecord()); err != nil {
+		return err
+	}
+	var omitted []files.Ref
 	directoryNames := []string{layout.PinnedDirectoryName, layout.AttachmentDirectoryName}
 	for i, store := range s.listStores() {
+		if store == s.unpinned && !s.config.IsRelay {
+			break
+		}
 		entries, err := store.List()
+		entries = slices.DeleteFunc(entries, func(entry files.Entry) bool { return entry.IsPartial })
 		target := links.GetChild(directoryNames[i])
 		if err == nil && len(entries) > 0 {
 			err = target.FS.MkdirAll(target.Path, 0o700)
 		}
 		for j := 0; j < len(entries) && err == nil; j++ {
-			if ref := entries[j].Ref; !entries[j].IsPartial {
-				// A file may have been unpinned or removed meanwhile.
-				if err = fileutil.LinkOrCopy(target.FS, store.GetPath(ref), target.Join(ref.String())); errors.Is(err, fs.ErrNotExist) {
-					err = nil
-				}
+			switch err = s.linkFile(store, entries[j].Ref, target); {
+			case errors.Is(err, files.ErrDamaged):
+				omitted, err = append(omitted, entries[j].Ref), nil
+			case errors.Is(err, fs.ErrNotExist):
+				err = nil // It was unpinned or removed meanwhile.
 			}
+			err = errors.Join(err, context.Cause(ctx))
 		}
-		if err != nil || !s.config.IsRelay {
+		if err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(s.refreshRecord(ctx, false), s.checkRecord()); err != nil {
+		return err
+	}
+	return s.linkRepairedFiles(omitted, links)
+}
+
+// checkRecord fails if a referenced file is damaged or lost.
+func (s *Service) checkRecord() error {
+	for _, file := range s.copyRecord() {
+		if file.State != StateAbsent {
+			return fmt.Errorf("%w: the attachment %s is damaged or lost, and not yet repaired; run dagkv verify", files.ErrDamaged, file.Ref)
+		}
+	}
+	return nil
+}
+
+// linkRepairedFiles takes the files that were damaged at their first reading. Those that still are have no reference.
+func (s *Service) linkRepairedFiles(refs []files.Ref, links layout.Directory) error {
+	for _, ref := range refs {
+		store, target := s.findStore(ref), links.GetChild(layout.AttachmentDirectoryName)
+		if store == s.pinned {
+			target = links.GetChild(layout.PinnedDirectoryName)
+		} else if store == nil || !s.config.IsRelay {
+			continue
+		}
+		if err := errors.Join(target.Create(), s.linkFile(store, ref, target)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Service) linkFile(store *files.Store, ref files.Ref, target layout.Directory) error {
+	err := store.Verify(ref)
+	if errors.Is(err, files.ErrDamaged) && store == s.pinned {
+		s.restorePin(ref)
+		err = store.Verify(ref)
+	}
+	if err == nil {
+		err = fileutil.LinkOrCopy(target.FS, store.GetPath(ref), target.Join(ref.String()))
+	}
+	return err
+}
+
+// waitForRefill returns once a relay has each file that it lacks now, unless no connected relay has it.
+func (s *Service) waitForRefill(ctx context.Context) error {
+	if !s.config.IsRelay {
+		return nil
+	}
+	var awaited []files.Ref
+	for _, file := range s.copyRecord() {
+		awaited = append(awaited, file.Ref)
+	}
+	for deadline := time.Now().Add(backupCopyTimeout); ; {
+		roundContext, cancel := context.WithTimeout(ctx, holderReturnTimeout)
+		var available []files.Ref
+		for _, p := range s.listRelays() {
+			// A relay that does not answer sends no file either.
+			if stored, absent, err := p.splitStored(roundContext, awaited, queryQuestion); err == nil {
+				available, awaited = append(available, stored...), absent
+			}
+		}
+		err := s.waitUntilStored(roundContext, slices.Clone(available))
+		if cancel(); err == nil || ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if awaited = available; time.Now().After(deadline) {
+			return fmt.Errorf("%w yet: this relay is still fetching attachments from other relays, such as %s", files.ErrUnavailable, awaited[len(awaited)-1])
+		}
+	}
 }

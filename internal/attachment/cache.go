@@ -44,6 +44,7 @@ func (s *Service) loadCache(entries []files.Entry) {
 		return
 	}
 	times := make(map[files.Ref]int64)
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry files.Entry) bool { return entry.IsPartial && s.unpinned.RemoveEmptyPartial(entry.Ref) })
 	for _, entry := range entries {
 		if info, err := s.config.Directory.FS.Stat(s.unpinned.GetPath(entry.Ref)); err == nil {
 			times[entry.Ref] = info.ModTime().UnixNano()
@@ -53,6 +54,16 @@ func (s *Service) loadCache(entries []files.Entry) {
 	for _, entry := range entries {
 		s.cache.add(entry.Ref)
 	}
+}
+
+// touchCached makes a file the most recently used one, if the cache has any of its bytes, and evicts others to make room for the whole.
+func (s *Service) touchCached(ref files.Ref) {
+	if s.unpinned.HasBytes(ref) {
+		s.mutex.Lock()
+		s.cache.add(ref)
+		s.mutex.Unlock()
+	}
+	s.trimCache(s.config.CacheBytes)
 }
 
 // trimCache removes the least recently used files above limitBytes, except those that are being downloaded. A reader keeps its open file.

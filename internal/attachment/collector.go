@@ -34,27 +34,61 @@ type collector struct {
 	// marks has the time since which each unreferenced file has been so. savedMarks is the content of their file.
 	marks      map[files.Ref]time.Time
 	savedMarks []byte
+	// hasUnsavedMarks says that a mark has ended, or has come from a peer, since they were saved.
+	hasUnsavedMarks bool
 	// used is not nil during a scan. It has the files that were written, offered or referred to since its start.
 	used      map[files.Ref]bool
 	overdueAt time.Time
 
-	// The last of scanCount scans ended at scannedAt, and the next one starts at earliestScan at the soonest.
-	scanCount               uint64
+	// The last scan ended at scannedAt, and the next one starts at earliestScan at the soonest, unless isScanRequested.
 	scannedAt, earliestScan time.Time
+	isScanRequested         bool
 	// isFollowing says that the missing files reflect the log below position.
 	isFollowing bool
 	position    uint64
-	// hasCollected says that the last scan ran while the node was current.
+	// hasCollected says that the last scan was allowed to remove files.
 	hasCollected bool
 
-	startedPassCount, completePassCount uint64
-	isPassRequested                     bool
+	// A pass that has ended is complete if it has read all references.
+	startedPassCount, endedPassCount, completePassCount uint64
+	isPassRequested                                     bool
 }
 
 // unmark restarts the retention of a file.
 func (c *collector) unmark(ref files.Ref) {
+	c.hasUnsavedMarks = c.hasUnsavedMarks || c.isMarked(ref)
 	if delete(c.marks, ref); c.used != nil {
 		c.used[ref] = true
+	}
+}
+
+func (c *collector) isMarked(ref files.Ref) bool {
+	_, isMarked := c.marks[ref]
+	return isMarked
+}
+
+// listMarkAges returns wire.AttachmentQuery.UnreferencedMilliseconds for refs.
+func (s *Service) listMarkAges(refs []files.Ref) (ages []uint64) {
+	for i, ref := range refs {
+		s.mutex.Lock()
+		since, isMarked := s.collector.marks[ref]
+		s.mutex.Unlock()
+		if isMarked && s.findStore(ref) != nil {
+			if ages == nil {
+				ages = make([]uint64, len(refs))
+			}
+			ages[i] = uint64(max(1, time.Since(since).Milliseconds()))
+		}
+	}
+	return ages
+}
+
+// adoptMark continues the retention of a file that another relay has kept without a reference for age.
+func (s *Service) adoptMark(ref files.Ref, age time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := &s.collector; !c.isMarked(ref) && !c.used[ref] {
+		c.marks[ref], c.hasUnsavedMarks = time.Now().Round(0).Add(-age), true
 	}
 }
 
@@ -84,7 +118,8 @@ func (s *Service) saveMarks() error {
 	c := &s.collector
 	var encoded []byte
 	s.mutex.Lock()
-	for _, ref := range slices.SortedFunc(maps.Keys(c.marks), func(a, b files.Ref) int { return bytes.Compare(a.ID[:], b.ID[:]) }) {
+	c.hasUnsavedMarks = false
+	for _, ref := range slices.SortedFunc(maps.Keys(c.marks), compareRefs) {
 		encoded = codec.AppendUints(ref.Append(encoded), uint64(c.marks[ref].UnixMilli()))
 	}
 	s.mutex.Unlock()
@@ -108,15 +143,21 @@ func (s *Service) getRetention() time.Duration {
 	return min(cmp.Or(s.config.RetentionAge, maxRetention), maxRetention)
 }
 
-// updateReferences reads the new values, or all of them if that is due.
-func (s *Service) updateReferences() error {
+// mayCollect is false on a relay that may lack a reference. No other relay can have one for the only relay,
+// so with Config.RetentionAge that one also erases while no tablet is connected.
+func (s *Service) mayCollect() bool {
+	return !s.config.IsRelay || s.host.IsCurrent() || s.config.RetentionAge > 0 && s.isSoleRelay() && s.host.IsIsolated()
+}
+
+// updateReferences reads the new values, or all of them if that is due or isScanRequested.
+func (s *Service) updateReferences(isScanRequested bool) error {
 	c, now := &s.collector, time.Now()
 	// The wall clock also runs while the device is suspended.
 	isDue := now.Round(0).Sub(c.scannedAt).Abs() >= min(s.getRetention()/scansPerRetention, maxScanInterval)
-	// The deletion of its key is the only way to give up a damaged pin.
-	hasDamagedPin := len(s.pinned.ListDamaged()) > 0
+	// The deletion of its keys is the only way to give up a damaged or lost file.
+	isDamaged := len(s.pinned.ListDamaged()) > 0
 	if !s.config.IsRelay {
-		if now.Before(c.earliestScan) || !hasDamagedPin && (s.config.RetentionAge == 0 || !isDue) {
+		if now.Before(c.earliestScan) || !isDamaged && (s.config.RetentionAge == 0 || !isDue) {
 			return nil
 		}
 		return s.scanReferences()
@@ -125,37 +166,51 @@ func (s *Service) updateReferences() error {
 	if c.isFollowing {
 		err = s.followLog()
 	}
-	if now.Before(c.earliestScan) || c.isFollowing && !isDue && !hasDamagedPin && (c.hasCollected || !s.host.IsCurrent()) {
+	status := s.GetStatus()
+	isDue = isDue || isDamaged || status.DamagedCount > 0 || s.hasLostFiles()
+	if !isScanRequested && (now.Before(c.earliestScan) || c.isFollowing && !isDue && (c.hasCollected || !s.mayCollect())) {
 		return err
 	}
 	return s.scanReferences()
 }
 
-// followLog adds the references in the new blocks to the missing files, unless the relay has them.
+func (s *Service) hasLostFiles() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.record.counts[StateLost] > 0
+}
+
+// followLog adds the references in the new blocks to the record, unless the relay has their files.
 func (s *Service) followLog() (err error) {
 	c := &s.collector
 	position, err := s.host.ReadNewValues(s.ctx, c.position, func(value []byte) {
 		for ref := range FindReferences(value) {
-			s.placement.RLock()
-			isStored := s.findStore(ref) != nil
 			s.mutex.Lock()
-			if c.unmark(ref); !isStored {
-				s.copier.addMissing(ref)
-			}
+			wasMarked := c.isMarked(ref)
+			c.unmark(ref)
+			s.record.renewNumber(ref)
 			s.mutex.Unlock()
-			s.placement.RUnlock()
+			// The inventory omits a marked file.
+			if s.checkFile(ref, false); wasMarked && s.Has(ref) {
+				s.mutex.Lock()
+				s.recordStored(ref)
+				s.mutex.Unlock()
+			}
 		}
 	})
 	c.position, c.isFollowing = position, err == nil
 	return err
 }
 
-// scanReferences replaces the missing files, and collects. A relay collects only if it is current, since it may lack a reference otherwise.
+// scanReferences compares the record with the state and the disk, marks the unreferenced files, and collects if mayCollect holds.
 func (s *Service) scanReferences() error {
 	c, start, referenced := &s.collector, time.Now(), make(map[files.Ref]bool)
-	mayCollect := !s.config.IsRelay || s.host.IsCurrent()
+	mayCollect := s.mayCollect()
+	_ = s.appendInventory() // The end of the pass reports a failure.
+	saved := s.readInventory()
 	s.mutex.Lock()
 	c.used = make(map[files.Ref]bool)
+	unsavedBytes := len(s.record.unsaved)
 	s.mutex.Unlock()
 	defer func() {
 		s.mutex.Lock()
@@ -169,78 +224,114 @@ func (s *Service) scanReferences() error {
 	})
 	pinned, pinnedError := s.pinned.List()
 	unpinned, err := s.unpinned.List()
-	c.earliestScan = time.Now().Add(dutyDivisor * time.Since(start))
-	if err = errors.Join(pinnedError, err); err != nil {
-		return err
-	}
 	entries := slices.Concat(pinned, unpinned)
-	if s.config.IsRelay {
-		s.replaceMissing(referenced, entries)
+	if err = errors.Join(pinnedError, err); err == nil && s.config.IsRelay {
+		s.checkReferenced(referenced, entries, saved)
 	}
-	if scanError != nil {
-		return scanError
+	c.earliestScan = time.Now().Add(dutyDivisor * time.Since(start))
+	if err = errors.Join(err, scanError); err != nil {
+		return err
 	}
 	s.mutex.Lock()
-	c.scanCount, c.scannedAt, c.hasCollected, c.position, c.isFollowing = c.scanCount+1, time.Now(), mayCollect, position, true
+	c.scannedAt, c.hasCollected, c.position, c.isFollowing = time.Now(), mayCollect, position, true
 	s.mutex.Unlock()
 	if s.config.IsRelay {
-		err = s.followLog()
+		if err := s.followLog(); err != nil {
+			return err
+		}
 	}
-	if err != nil || !mayCollect {
-		return err
+	s.markUnreferenced(referenced, entries)
+	if mayCollect {
+		err = s.collect()
 	}
-	if err := s.collect(slices.DeleteFunc(entries, func(entry files.Entry) bool { return referenced[entry.Ref] })); err != nil {
+	s.updateErasureDeadline(entries)
+	if err = errors.Join(err, s.saveMarks(), s.compactInventory(saved, entries, unsavedBytes)); err != nil {
 		s.config.Logger.Warn("cannot collect the unreferenced attachments", "error", err)
 	}
 	return nil
 }
 
-func (s *Service) replaceMissing(referenced map[files.Ref]bool, entries []files.Entry) {
-	absent := maps.Clone(referenced)
+// checkReferenced adds the referenced files that this relay lacks to the record. entries is a listing of the stores, and saved precedes it.
+func (s *Service) checkReferenced(referenced map[files.Ref]bool, entries []files.Entry, saved inventory) {
 	for _, entry := range entries {
-		if !entry.IsPartial {
-			delete(absent, entry.Ref)
-		}
+		saved.stored[entry.Ref] = saved.stored[entry.Ref] || !entry.IsPartial
+	}
+	var isChanged bool
+	for ref := range referenced {
+		isChanged = s.ctx.Err() == nil && s.checkFile(ref, saved.stored[ref] || saved.missing[ref].State > StateAbsent) || isChanged
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clear(s.copier.missing)
-	for ref := range absent {
-		s.copier.addMissing(ref)
+	if c, now := &s.copier, time.Now().Round(0); now.Sub(c.renewedAt).Abs() >= maxScanInterval {
+		for _, ref := range s.record.listRefs(0, s.record.lastNumber) {
+			s.record.renewNumber(ref)
+		}
+		c.renewedAt, isChanged = now, true
+	}
+	s.copier.isUrgent = s.copier.isUrgent || isChanged
+}
+
+// markUnreferenced follows a complete scan. It keeps the mark of a file that has not yet arrived, and gives up an absent file without a reference.
+func (s *Service) markUnreferenced(referenced map[files.Ref]bool, entries []files.Entry) {
+	c, now := &s.collector, time.Now().Round(0)
+	isUnreferenced := func(ref files.Ref) bool { return !referenced[ref] && !c.used[ref] }
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A mark from before the clock was set back must not wait for its former time.
+	maps.DeleteFunc(c.marks, func(ref files.Ref, since time.Time) bool { return referenced[ref] || since.After(now) })
+	markCount := len(c.marks)
+	for _, entry := range entries {
+		if isUnreferenced(entry.Ref) && !c.isMarked(entry.Ref) {
+			c.marks[entry.Ref] = now
+		}
+	}
+	for ref, entry := range s.record.entries {
+		switch {
+		case !isUnreferenced(ref):
+		case entry.State != StateDamaged:
+			s.record.removeEntry(ref)
+			s.notify()
+		case !c.isMarked(ref):
+			c.marks[ref] = now // Its file is gone.
+		}
+	}
+	for _, p := range s.peers {
+		if len(c.marks) > markCount && s.config.IsRelay && p.config.IsRelay {
+			p.hasNewMarks = true
+			p.startQueries()
+		}
 	}
 }
 
-// collect takes all unreferenced files. It keeps an intact pinned one, which still has too few copies to survive until a revert.
-func (s *Service) collect(unreferenced []files.Entry) (err error) {
+// collect removes the files whose retention has ended. It keeps an intact pinned one, which still has too few copies to survive until a revert.
+func (s *Service) collect() (err error) {
 	c, now, retention := &s.collector, time.Now().Round(0), s.getRetention()
 	s.mutex.Lock()
-	marks := make(map[files.Ref]time.Time)
-	for _, entry := range unreferenced {
-		// A mark from before the clock was set back must not wait for its former time.
-		if since, isMarked := c.marks[entry.Ref]; isMarked && since.Before(now) {
-			marks[entry.Ref] = since
-		} else if !c.used[entry.Ref] {
-			marks[entry.Ref] = now
-		}
-	}
-	c.marks = maps.Clone(marks)
+	marks := maps.Clone(c.marks)
 	s.mutex.Unlock()
 	for ref, since := range marks {
-		if s.pinned.IsDamaged(ref) && s.discardPin(ref, func(*pin) bool { return !c.used[ref] }) {
+		if s.restorePin(ref); s.pinned.IsDamaged(ref) && s.discardPin(ref, func(*pin) bool { return !c.used[ref] }) {
 			s.config.Logger.Warn("removed a damaged attachment that no value refers to", "attachment", ref)
 		}
 		if now.Sub(since) >= retention {
 			err = errors.Join(err, s.removeMarked(ref))
 		}
 	}
+	return errors.Join(err, s.unpinned.Sync())
+}
+
+// updateErasureDeadline takes a listing of the stores from before the collection.
+func (s *Service) updateErasureDeadline(entries []files.Entry) {
+	c, age := &s.collector, s.config.RetentionAge
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	c.overdueAt = time.Time{}
-	if s.config.RetentionAge > 0 && len(c.marks) > 0 {
-		oldest := slices.MinFunc(slices.Collect(maps.Values(c.marks)), time.Time.Compare)
-		c.overdueAt = oldest.Add(s.config.RetentionAge + max(s.config.RetentionAge/4, minErasureMargin))
+	for _, entry := range entries {
+		deadline := c.marks[entry.Ref].Add(age + max(age/4, minErasureMargin))
+		if age > 0 && c.isMarked(entry.Ref) && (c.overdueAt.IsZero() || deadline.Before(c.overdueAt)) {
+			c.overdueAt = deadline
+		}
 	}
-	s.mutex.Unlock()
-	return errors.Join(err, s.unpinned.Sync(), s.saveMarks())
 }
 
 // removeMarked keeps a file that has been used meanwhile.
@@ -248,8 +339,7 @@ func (s *Service) removeMarked(ref files.Ref) error {
 	s.placement.Lock()
 	defer s.placement.Unlock()
 	s.mutex.Lock()
-	_, isMarked := s.collector.marks[ref]
-	isPinned := s.pins[ref] != nil
+	isMarked, isPinned := s.collector.isMarked(ref), s.pins[ref] != nil
 	s.mutex.Unlock()
 	if !isMarked || isPinned {
 		return nil
@@ -262,6 +352,7 @@ func (s *Service) removeMarked(ref files.Ref) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.collector.marks, ref)
+		s.record.removeEntry(ref)
 	}
 	return err
 }

@@ -1,10 +1,7 @@
 package attachment
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/files"
@@ -19,6 +16,12 @@ const (
 	holderReturnTimeout = 5 * time.Second
 	// tabletQueryDelay gives the other relays the first chance to supply a missing file.
 	tabletQueryDelay = 3 * time.Second
+	// maxTabletQueryDelay replaces tabletQueryDelay while files are arriving from a relay, and none waits for its turn.
+	maxTabletQueryDelay = 30 * time.Second
+	// tabletQueryInterval spaces the queries to tablets for new references, whose files are usually on their way.
+	tabletQueryInterval = time.Minute
+	// tabletRetryDelay is how long a tablet that stays connected is not asked again for a file whose download has failed.
+	tabletRetryDelay = 10 * time.Minute
 	// maxAskedTablets limits copier.askedNumbers.
 	maxAskedTablets = 8192
 	// pollInterval paces the waits that repeat a query.
@@ -29,9 +32,13 @@ const (
 //
 // A relay offers each new file to the relays that are connected. The others find it in their missing files, and ask about those on each new connection.
 type copier struct {
-	// missing has a number for each file, which is renewed when peers are to be asked again. lastNumber is the highest.
-	missing    map[files.Ref]uint64
-	lastNumber uint64
+	// The tablets are asked about the entries of the record up to tabletNumber. It rises to nextNumber after the relays' turn, which began at startedAt.
+	tabletNumber, nextNumber uint64
+	startedAt                time.Time
+	// isUrgent says that the record has a new entry that no upload explains.
+	isUrgent bool
+	// renewedAt is when all peers were last due to be asked about all entries.
+	renewedAt time.Time
 	// askedNumbers has copierPeer.askedNumber of each tablet, since those reconnect often.
 	askedNumbers map[string]uint64
 }
@@ -43,8 +50,11 @@ type copierPeer struct {
 	workerCount       int
 	// The peer has been asked about the missing files up to askedNumber, and is to be asked up to dueNumber.
 	askedNumber, dueNumber uint64
-	// askedScanCount is collector.scanCount when a tablet was last asked.
-	askedScanCount uint64
+	// failedAt, unless it is zero, is when a download from a tablet has failed. copier.askedNumbers does not advance meanwhile.
+	failedAt time.Time
+	// A relay has been told of the unreferenced files that were marked up to lastMarkTime. hasNewMarks says that there may be later ones.
+	lastMarkTime time.Time
+	hasNewMarks  bool
 }
 
 // fileQueue is a FIFO queue without duplicates. A taken file stays a member until it is finished. The zero value is empty.
@@ -64,42 +74,54 @@ func (q *fileQueue) add(refs ...files.Ref) {
 	}
 }
 
-func makeCopier() copier {
-	return copier{missing: make(map[files.Ref]uint64), askedNumbers: make(map[string]uint64)}
-}
-
-func (c *copier) addMissing(ref files.Ref) {
-	c.lastNumber++
-	c.missing[ref] = c.lastNumber
-}
-
-// listMissing returns the files whose numbers exceed number, oldest first.
-func (c *copier) listMissing(number uint64) []files.Ref {
-	refs := slices.DeleteFunc(slices.Collect(maps.Keys(c.missing)), func(ref files.Ref) bool { return c.missing[ref] <= number })
-	slices.SortFunc(refs, func(a, b files.Ref) int { return cmp.Compare(c.missing[a], c.missing[b]) })
-	return refs
-}
+func makeCopier() copier { return copier{askedNumbers: make(map[string]uint64)} }
 
 // askPeers needs the mutex. A tablet has only its own and its cached files, and a metered link,
-// so it is asked once per connection and scan, and only about what no relay is sending.
+// so it is asked once a day about each file, and only about what no relay is sending.
 func (s *Service) askPeers(now time.Time) {
-	c := &s.copier
-	if len(c.missing) == 0 {
+	c, lastNumber := &s.copier, s.record.lastNumber
+	if !s.config.IsRelay || len(s.record.entries) == 0 {
 		return
 	}
-	isSettled := now.Sub(s.collector.scannedAt) >= tabletQueryDelay
+	if c.tabletNumber == c.nextNumber && c.nextNumber < lastNumber && (c.isUrgent || now.Sub(c.startedAt) >= tabletQueryInterval) {
+		c.nextNumber, c.startedAt, c.isUrgent = lastNumber, now, false
+	}
+	elapsed := now.Sub(c.startedAt)
+	isSettled := elapsed >= tabletQueryDelay
 	for _, p := range s.peers {
-		if p.config.IsRelay && p.dueNumber < c.lastNumber {
-			p.dueNumber = c.lastNumber
+		if !p.config.IsRelay {
+			continue
+		}
+		if p.dueNumber < lastNumber {
+			p.dueNumber = lastNumber
 			p.startQueries()
 		}
-		isSettled = isSettled && (!p.config.IsRelay || p.workerCount == 0 && p.askedNumber == p.dueNumber)
+		isSettled = isSettled && p.askedNumber >= c.nextNumber && (p.workerCount == 0 || elapsed >= maxTabletQueryDelay && len(p.available.waiting) == 0)
+	}
+	if isSettled {
+		c.tabletNumber = c.nextNumber
 	}
 	for _, p := range s.peers {
-		if isSettled && !p.config.IsRelay && p.hasFiles && p.askedScanCount < s.collector.scanCount && now.Sub(p.connectedAt) >= tabletQueryDelay {
-			p.askedNumber, p.dueNumber, p.askedScanCount = c.askedNumbers[p.config.Name], c.lastNumber, s.collector.scanCount
-			p.startQueries()
+		if !p.config.IsRelay && p.hasFiles && now.Sub(p.connectedAt) >= tabletQueryDelay && p.workerCount == 0 && p.askedNumber >= p.dueNumber {
+			p.askTablet(now)
 		}
+	}
+}
+
+// askTablet needs the mutex. It follows the end of the downloads that the previous query has started.
+func (p *Peer) askTablet(now time.Time) {
+	c, name := &p.service.copier, p.config.Name
+	switch {
+	case p.failedAt.IsZero() && p.askedNumber > c.askedNumbers[name]:
+		if len(c.askedNumbers) >= maxAskedTablets {
+			clear(c.askedNumbers)
+		}
+		c.askedNumbers[name] = p.askedNumber
+	case p.failedAt.IsZero(), now.Sub(p.failedAt) >= tabletRetryDelay:
+		p.askedNumber, p.failedAt = c.askedNumbers[name], time.Time{}
+	}
+	if p.dueNumber = max(p.askedNumber, c.tabletNumber); p.askedNumber < p.dueNumber {
+		p.startQueries()
 	}
 }
 
@@ -112,9 +134,16 @@ func (p *Peer) sendQueries() {
 	s.mutex.Lock()
 	offers, dueNumber, isNews := p.offers.waiting, p.dueNumber, p.config.IsRelay && s.hasFiles && !p.isToldOfFiles
 	var missing []files.Ref
-	if p.offers = (fileQueue{}); p.askedNumber < dueNumber {
-		missing = s.copier.listMissing(p.askedNumber)
+	isAsking := p.askedNumber < dueNumber
+	if p.offers = (fileQueue{}); isAsking {
+		missing = s.record.listRefs(p.askedNumber, dueNumber)
 	}
+	if !p.config.IsRelay && len(missing) > maxQueuedFiles {
+		missing = missing[:maxQueuedFiles]
+		dueNumber = s.record.entries[missing[maxQueuedFiles-1]].number
+		p.dueNumber = dueNumber
+	}
+	marked := p.takeNewMarks()
 	s.mutex.Unlock()
 	if isNews {
 		_, _ = p.query(p.ctx, nil, queryQuestion) // The query itself says that this node has files.
@@ -122,23 +151,34 @@ func (p *Peer) sendQueries() {
 	if stored, _, _ := p.splitStored(p.ctx, offers, queryOffer); len(stored) > 0 && p.isHolder() {
 		s.unpin(stored...)
 	}
-	if !p.config.IsRelay {
-		missing = missing[:min(len(missing), maxQueuedFiles)]
-	}
 	stored, _, err := p.splitStored(p.ctx, missing, queryQuestion)
 	if err != nil {
 		return
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	p.askedNumber = dueNumber
-	p.startDownloads(stored)
-	if c := &s.copier; !p.config.IsRelay && len(stored) == 0 {
-		if len(c.askedNumbers) >= maxAskedTablets {
-			clear(c.askedNumbers)
-		}
-		c.askedNumbers[p.config.Name] = dueNumber
+	if p.startDownloads(stored); isAsking {
+		p.askedNumber = dueNumber
 	}
+	s.mutex.Unlock()
+	_, _, _ = p.splitStored(p.ctx, marked, queryQuestion) // The ages in the query make a relay fetch those that it lacks.
+}
+
+// takeNewMarks needs the mutex. It returns the files that this relay keeps for a revert, and has not yet named to the relay p.
+// So a new or wiped relay gets those too.
+func (p *Peer) takeNewMarks() (refs []files.Ref) {
+	if !p.hasNewMarks {
+		return nil
+	}
+	s, previous := p.service, p.lastMarkTime
+	p.hasNewMarks = false
+	for ref, since := range s.collector.marks {
+		if since.After(previous) && time.Since(since) < s.getRetention() {
+			if refs = append(refs, ref); since.After(p.lastMarkTime) {
+				p.lastMarkTime = since
+			}
+		}
+	}
+	return refs
 }
 
 // acceptOffer needs the mutex. It takes files that this relay lacks.
@@ -175,7 +215,9 @@ func (p *Peer) downloadFiles() {
 		s.mutex.Lock()
 		// A tablet repeats its offer, and a relay is asked again.
 		if delete(queue.members, ref); err != nil && p.config.IsRelay {
-			s.copier.addMissing(ref)
+			s.record.renewNumber(ref)
+		} else if err != nil && p.failedAt.IsZero() {
+			p.failedAt = time.Now()
 		}
 	}
 	p.workerCount--
@@ -198,11 +240,9 @@ func (s *Service) recordCopy(ref files.Ref) {
 	isNew := isInPinned && s.pins[ref] == nil
 	if isNew {
 		s.addPin(ref).isNeeded = true
-		s.collector.unmark(ref)
 	}
-	if _, isMissing := s.copier.missing[ref]; isMissing {
-		delete(s.copier.missing, ref)
-		s.notify()
+	if isNew || s.record.contains(ref) {
+		s.recordStored(ref)
 	}
 	s.mutex.Unlock()
 	if s.placement.RUnlock(); isNew {
@@ -215,18 +255,23 @@ func (s *Service) WaitUntilCopied(ctx context.Context) error {
 	for s.config.IsRelay {
 		awaited, err := s.listCopies(ctx)
 		if err == nil {
-			return s.waitUntil(ctx, func() bool {
-				for len(awaited) > 0 && s.copier.missing[awaited[0]] == 0 {
-					awaited = awaited[1:]
-				}
-				return len(awaited) == 0
-			})
+			return s.waitUntilStored(ctx, awaited)
 		}
 		if err := sleep(ctx, pollInterval, nil); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitUntilStored returns once the record has none of refs.
+func (s *Service) waitUntilStored(ctx context.Context, refs []files.Ref) error {
+	return s.waitUntil(ctx, func() bool {
+		for len(refs) > 0 && !s.record.contains(refs[0]) {
+			refs = refs[1:]
+		}
+		return len(refs) == 0
+	})
 }
 
 // listCopies returns the missing files that a connected relay has.
@@ -249,7 +294,7 @@ func (s *Service) listCopies(ctx context.Context) (available []files.Ref, err er
 		return nil, err
 	}
 	s.mutex.Lock()
-	missing := s.copier.listMissing(0)
+	missing := s.record.listRefs(0, s.record.lastNumber)
 	s.mutex.Unlock()
 	for _, p := range relays {
 		var stored []files.Ref

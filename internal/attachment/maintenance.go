@@ -2,6 +2,7 @@ package attachment
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/norvane/dagkv/internal/backoff"
@@ -34,7 +35,7 @@ func (s *Service) runMaintenance() {
 	var repair backoff.Backoff
 	for {
 		s.runPass()
-		if s.GetStatus().DamagedCount == 0 {
+		if len(s.pinned.ListDamaged())+len(s.unpinned.ListDamaged()) == 0 {
 			repair.Reset()
 		} else if repair.IsDue(time.Now()) {
 			repair.RecordFailure(time.Now(), repairPolicy)
@@ -53,12 +54,14 @@ func (s *Service) runMaintenance() {
 func (s *Service) runPass() {
 	c := &s.collector
 	s.mutex.Lock()
-	c.startedPassCount, c.isPassRequested = c.startedPassCount+1, false
+	isRequested, isScanRequested := c.isPassRequested, c.isScanRequested
+	c.startedPassCount, c.isPassRequested, c.isScanRequested = c.startedPassCount+1, false, false
 	var pins []files.Ref
 	if s.config.IsRelay {
 		pins = s.listPins()
 	}
 	s.mutex.Unlock()
+	s.repairDuplicates()
 	switch {
 	case !s.config.IsRelay:
 		s.trimCache(s.config.CacheBytes)
@@ -71,22 +74,62 @@ func (s *Service) runPass() {
 		s.offerToRelays(pins...)
 		s.mutex.Unlock()
 	}
-	if !s.host.IsReady() {
-		return
-	}
-	s.reportReadiness()
-	err := s.updateReferences()
-	if err != nil && s.ctx.Err() == nil {
-		s.config.Logger.Debug("cannot read the references of attachments yet", "error", err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.askPeers(time.Now()); err == nil {
-		c.completePassCount = c.startedPassCount
-		if s.config.IsRelay {
-			s.notify()
+	s.recordDamage()
+	isReady := s.host.IsReady()
+	var err error
+	if isReady {
+		s.reportReadiness()
+		if err = s.updateReferences(isScanRequested); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Debug("cannot read the references of attachments yet", "error", err)
 		}
 	}
+	s.saveChanges()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if c.endedPassCount, s.record.overdueCount = c.startedPassCount, s.record.countOverdue(now); isReady {
+		if s.askPeers(now); err == nil {
+			c.completePassCount = c.startedPassCount
+		}
+	}
+	if s.config.IsRelay || isRequested {
+		s.notify()
+	}
+}
+
+// saveChanges makes the changes of the record and the marks durable.
+func (s *Service) saveChanges() {
+	s.mutex.Lock()
+	hasUnsavedMarks := s.collector.hasUnsavedMarks
+	s.mutex.Unlock()
+	err := s.appendInventory()
+	if hasUnsavedMarks {
+		err = errors.Join(err, s.saveMarks())
+	}
+	if err != nil {
+		s.config.Logger.Debug("cannot save the inventory of attachments yet", "error", err)
+	}
+}
+
+// refreshRecord returns after the next pass, complete or not. With needsScan, a relay that is ready compares the record with the state and the disk in it.
+func (s *Service) refreshRecord(ctx context.Context, needsScan bool) error {
+	c := &s.collector
+	s.mutex.Lock()
+	startedCount, isInUse := c.startedPassCount, s.isInUse
+	c.isPassRequested, c.isScanRequested = true, c.isScanRequested || needsScan
+	s.notify()
+	s.mutex.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })()
+	return s.waitUntil(ctx, func() bool { return !isInUse || c.endedPassCount > startedCount })
+}
+
+// waitForPassBriefly reports whether waitForPass has succeeded within holderReturnTimeout.
+func (s *Service) waitForPassBriefly(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, holderReturnTimeout)
+	defer cancel()
+	return s.waitForPass(ctx) == nil
 }
 
 // waitForPass returns once the missing files reflect the present state.
@@ -100,7 +143,8 @@ func (s *Service) waitForPass(ctx context.Context) error {
 	return s.waitUntil(ctx, func() bool { return c.completePassCount > startedCount })
 }
 
-// repairFiles asks the relays. A tablet fetches a cached file again only when it is read.
+// repairFiles asks the relays, each of which may have some of the extents. A relay asks its tablets through the record.
+// A tablet fetches a cached file again only when it is read.
 func (s *Service) repairFiles() {
 	for _, store := range s.listStores() {
 		for _, ref := range store.ListDamaged() {

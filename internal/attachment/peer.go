@@ -75,6 +75,7 @@ func (s *Service) AddPeer(config PeerConfig) *Peer {
 	}
 	if p.startQueries(); s.config.IsRelay {
 		p.offers.add(s.listPins()...)
+		p.hasNewMarks = true
 	} else {
 		s.startTask(&s.uploadTask, s.uploadPins)
 	}
@@ -120,6 +121,9 @@ func (p *Peer) Handle(message wire.Message) error {
 		if slices.ContainsFunc(m.Files, func(file wire.FileRef) bool { return file.Size > MaxBytes }) {
 			return fmt.Errorf("peer names an attachment of over %d bytes", MaxBytes)
 		}
+		if count := len(m.UnreferencedMilliseconds); count > 0 && count != len(m.Files) {
+			return fmt.Errorf("peer gives %d ages for %d attachments", count, len(m.Files))
+		}
 		p.recordFiles(m.HasAttachments)
 		p.pending = append(p.pending, m)
 		s.startTask(&p.answerTask, p.answerQueries)
@@ -156,6 +160,9 @@ func (p *Peer) query(ctx context.Context, refs []files.Ref, kind queryKind) (*wi
 	s, query, answers := p.service, &wire.AttachmentQuery{IsOffer: kind != queryQuestion, IsOfCache: kind == queryCacheOffer}, make(chan *wire.AttachmentAnswer, 1)
 	for _, ref := range refs {
 		query.Files = append(query.Files, wire.FileRef{ID: ref.ID, Size: uint64(ref.Size)})
+	}
+	if s.config.IsRelay && p.config.IsRelay {
+		query.UnreferencedMilliseconds = s.listMarkAges(refs)
 	}
 	s.mutex.Lock()
 	if p.queryCount++; p.answers == nil {
@@ -209,31 +216,47 @@ func (p *Peer) answerQueries() {
 func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	s := p.service
 	answer := &wire.AttachmentAnswer{Number: query.Number, IsSoleRelay: s.config.IsRelay && s.isSoleRelay()}
-	takesOffer, isReady := query.IsOffer && s.config.IsRelay && !p.config.IsReadOnly, s.host.IsReady()
-	// The missing files then include those of the blocks that the tablet has just uploaded.
-	knowsMissing := takesOffer && query.IsOfCache && query.HasAttachments && s.waitForPass(p.ctx) == nil
+	takesFiles, isReady := s.config.IsRelay && !p.config.IsReadOnly, s.host.IsReady()
+	takesOffer := takesFiles && query.IsOffer
+	markAges := make([]time.Duration, len(query.Files))
+	for i := 0; i < len(query.UnreferencedMilliseconds) && takesFiles && p.config.IsRelay; i++ {
+		markAges[i] = time.Duration(min(query.UnreferencedMilliseconds[i], uint64(maxRetention.Milliseconds()))) * time.Millisecond
+	}
+	isExpired := func(markAge time.Duration) bool { return markAge >= s.getRetention() }
+	// The missing files then include those of the blocks that the peer has just uploaded.
+	knowsMissing := query.HasAttachments && (takesOffer && query.IsOfCache && s.waitForPass(p.ctx) == nil ||
+		isReady && slices.ContainsFunc(markAges, isExpired) && s.waitForPassBriefly(p.ctx))
 	var stored, absent []files.Ref
-	for _, file := range query.Files {
-		ref := files.Ref{ID: file.ID, Size: int64(file.Size)}
+	for i, file := range query.Files {
+		ref, markAge := files.Ref{ID: file.ID, Size: int64(file.Size)}, markAges[i]
 		// The lock keeps a collection from removing an offered file after this answer.
 		s.placement.RLock()
 		s.mutex.Lock()
-		if p.watch(ref); takesOffer && !query.IsOfCache {
+		if p.watch(ref); takesOffer && !query.IsOfCache && markAge == 0 {
 			s.collector.unmark(ref)
 		}
-		if pin := s.pins[ref]; pin != nil && s.config.IsRelay {
+		pin := s.pins[ref]
+		if pin != nil && s.config.IsRelay {
 			pin.isNeeded = true // The peer relies on the answer, also if a local write of the same content then fails.
 		}
-		isUnneeded := knowsMissing && s.copier.missing[ref] == 0
+		// A tablet uploads a pinned file to one relay, from which the others get it.
+		isWithheld := pin != nil && !s.config.IsRelay && p.config.IsRelay && s.uploadRelayName != "" && s.uploadRelayName != p.config.Name
+		isMissing := s.record.contains(ref)
+		isUnneeded := knowsMissing && !isMissing && (query.IsOfCache || isExpired(markAge))
 		s.mutex.Unlock()
 		store := s.findStore(ref)
 		s.placement.RUnlock()
-		isStored := store != nil || isUnneeded && !s.pinned.IsDamaged(ref) && !s.unpinned.IsDamaged(ref)
+		isStored := store != nil && !isWithheld || isUnneeded && !s.isDamaged(ref)
 		// A restored relay may have unpinned the file for a relay that is gone.
 		answer.StoredBits, answer.ReplicatedBits = append(answer.StoredBits, isStored), append(answer.ReplicatedBits, store == s.unpinned && isReady)
-		if store != nil {
+		switch {
+		case store != nil:
 			stored = append(stored, ref)
-		} else if !isStored {
+		case isStored:
+		case markAge > 0 && !isMissing && !isExpired(markAge):
+			s.adoptMark(ref, markAge)
+			absent = append(absent, ref)
+		case takesOffer:
 			absent = append(absent, ref)
 		}
 	}
@@ -246,9 +269,8 @@ func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	p.awaitsReadiness = p.awaitsReadiness || !isReady && len(stored) > 0 && !p.config.IsRelay
-	if answer.HasAttachments = s.hasFiles; takesOffer {
-		p.acceptOffer(absent)
-	}
+	answer.HasAttachments = s.hasFiles
+	p.acceptOffer(absent)
 	return answer
 }
 

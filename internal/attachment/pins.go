@@ -3,6 +3,8 @@ package attachment
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -20,6 +22,8 @@ type pin struct {
 	blockCount uint64
 	// holder is the connection on which a relay has last confirmed the file, or nil.
 	holder *Peer
+	// needsDuplicate says that the file should have a second copy, and has none.
+	needsDuplicate bool
 	// isDiscarded says that the pin has ended without a copy.
 	isDiscarded bool
 }
@@ -75,20 +79,39 @@ func (s *Service) HasPins() bool {
 // Create begins the content of a local write. Pass the result to Pin, or abort it.
 func (s *Service) Create() (*files.Writer, error) { return s.pinned.Create() }
 
-// Pin makes the content of writer durable. The caller then writes its reference, and calls EndWrite.
-func (s *Service) Pin(writer *files.Writer) (files.Ref, error) {
-	_ = writer.Sync() // Commit returns the error. The long fsync must not delay readers.
-	s.placement.Lock()
-	defer s.placement.Unlock()
-	ref, err := writer.Commit()
-	if err != nil {
+// Pin makes the content of writer durable, in two copies unless this is the only relay. The caller then writes its reference, and calls EndWrite.
+func (s *Service) Pin(writer *files.Writer) (ref files.Ref, err error) {
+	// The long fsyncs must not delay readers.
+	if err := writer.Sync(); err != nil {
 		return ref, err
 	}
+	var duplicate *files.Writer
+	if !s.config.IsRelay || !s.isSoleRelay() {
+		if duplicate, err = s.writeDuplicate(writer.NewReader()); err != nil {
+			return ref, err
+		}
+		defer duplicate.Abort()
+	}
+	s.placement.Lock()
+	defer s.placement.Unlock()
+	if ref, err = writer.Commit(); err != nil {
+		return ref, err
+	}
+	if duplicate != nil {
+		err = s.commitDuplicate(duplicate, ref)
+	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.addPin(ref).writeCount++
-	s.recordFile()
-	return ref, nil
+	isNew := s.pins[ref] == nil
+	if err == nil {
+		s.addPin(ref).writeCount++
+		s.recordFile()
+	}
+	s.mutex.Unlock()
+	// A relay's file may also be that of a download that is about to be pinned.
+	if err != nil && isNew && !s.config.IsRelay {
+		err = errors.Join(err, s.duplicates.Remove(ref), s.pinned.Remove(ref))
+	}
+	return ref, err
 }
 
 // EndWrite starts the upload of ref. Without mayBeSaved it removes the file instead, unless another write needs that.
@@ -98,7 +121,9 @@ func (s *Service) EndWrite(ref files.Ref, mayBeSaved bool) {
 	p := s.pins[ref]
 	p.writeCount, p.isNeeded, p.blockCount = p.writeCount-1, p.isNeeded || mayBeSaved, max(p.blockCount, writtenCount)
 	s.setHolder(ref, nil)
-	s.collector.unmark(ref)
+	if s.collector.unmark(ref); mayBeSaved {
+		s.recordStored(ref)
+	}
 	s.mutex.Unlock()
 	if !s.discardPin(ref, func(p *pin) bool { return !p.isNeeded }) {
 		s.replicate(ref)
@@ -135,6 +160,9 @@ func (s *Service) unpin(refs ...files.Ref) (count int) {
 
 func (s *Service) moveToUnpinned(ref files.Ref) error {
 	err := s.pinned.Move(ref, s.unpinned)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.pinned.Remove(ref) // The file is lost, and other nodes have it.
+	}
 	if err == nil && !s.config.IsRelay {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -159,7 +187,11 @@ func (s *Service) endPin(ref files.Ref, isAllowed func(*pin) bool, removeFile fu
 	if !mayEnd() {
 		return false
 	}
-	if err := removeFile(ref); err != nil {
+	err := s.duplicates.Remove(ref)
+	if err == nil {
+		err = removeFile(ref)
+	}
+	if err != nil {
 		s.config.Logger.Debug("cannot unpin an attachment yet", "attachment", ref, "error", err)
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,23 +49,44 @@ func (r *Reader) open() (err error) {
 	if s.host.MayDownload() {
 		options.Scope = files.ScopeAll
 	}
-	if !s.config.IsRelay && s.findStore(r.ref) == nil {
-		s.trimCache(s.config.CacheBytes - getDiskBytes(r.ref))
-		_ = s.makeRoom(r.ref.GetStoredSize(), false) // The download reports a full disk.
-	}
+	s.checkPin(r.ref)
+	s.restorePin(r.ref)
 	if r.download, err = s.fetch(r.ref, options); err != nil {
 		return err
+	}
+	// Cached files are evicted only for one that a peer has.
+	if !s.config.IsRelay && r.download.GetStatus().Err != nil && options.Scope == files.ScopeAll && s.isAvailable(r.ctx, r.ref) {
+		_ = s.makeRoom(r.ref.GetStoredSize(), false) // The download tries again, and reports a full disk.
 	}
 	r.content = r.download.NewReader(r.ctx, resumeTimeout)
 	if err = r.download.WaitForStart(r.ctx, startTimeout); err != nil {
 		r.closeDownload()
+	} else if !s.config.IsRelay {
+		s.touchCached(r.ref)
 	}
 	return r.explain(err)
 }
 
+// isAvailable reports whether a connected peer confirms the file within startTimeout.
+func (s *Service) isAvailable(ctx context.Context, ref files.Ref) bool {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	s.mutex.Lock()
+	peers := slices.Clone(s.peers)
+	s.mutex.Unlock()
+	answers := make(chan bool, len(peers))
+	for _, p := range peers {
+		go func() {
+			stored, _, _ := p.splitStored(ctx, []files.Ref{ref}, queryQuestion) // A peer that does not answer sends no file either.
+			answers <- len(stored) > 0
+		}()
+	}
+	return slices.ContainsFunc(peers, func(*Peer) bool { return <-answers })
+}
+
 // explain tells a damaged file that no peer can repair from an absent one.
 func (r *Reader) explain(err error) error {
-	if errors.Is(err, files.ErrUnavailable) && (r.service.pinned.IsDamaged(r.ref) || r.service.unpinned.IsDamaged(r.ref)) {
+	if errors.Is(err, files.ErrUnavailable) && r.service.isDamaged(r.ref) {
 		return fmt.Errorf("%w: %s, and no connected peer has it", files.ErrDamaged, r.ref)
 	}
 	return err

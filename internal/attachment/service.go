@@ -3,7 +3,8 @@
 // A new file is pinned: it is in a directory of its own, and nothing removes it. A tablet offers its pinned files to one relay. That relay
 // fetches and pins them, and offers them to the other relays. It unpins a file once another relay has it, and the tablet then does so too.
 // An unpinned file is kept by a relay while a value refers to it, and by a tablet as long as its cache has room.
-// The directory that a file is in is its whole durable state.
+// The directory that a file is in says whether it is pinned. A local write has a second copy while it is.
+// The record has the files that a node should have and lacks. The repair, a relay's refill, Verify, the status and backups all read it.
 package attachment
 
 import (
@@ -11,6 +12,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +39,8 @@ type Host interface {
 	IsReady() bool
 	// IsCurrent reports whether the node has the blocks of its peers.
 	IsCurrent() bool
+	// IsIsolated reports whether the node lacks only a connected peer for IsCurrent, and knows of no block that it has not merged.
+	IsIsolated() bool
 	// MayDownload is false in a sync mode that forbids it.
 	MayDownload() bool
 	// CountOwnBlocks returns how many blocks this device has written, and how many of them a relay has confirmed.
@@ -69,10 +73,13 @@ type Service struct {
 	host   Host
 	// A file moves only from pinned to unpinned, so whoever looks for it does so in that order.
 	pinned, unpinned *files.Store
+	// duplicates has the second copies of pinned files. Peers do not read it.
+	duplicates *files.Store
 	// ctx ends the tasks.
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	ctx       context.Context
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+	closeOnce sync.Once
 	// placement is held for writing while a complete file is added, moved or removed, and for reading while one is opened. It precedes mutex.
 	placement sync.RWMutex
 
@@ -88,18 +95,24 @@ type Service struct {
 	status            Status
 	refusedAt         time.Time
 	cache             cache
+	record            record
 	copier            copier
 	collector         collector
+
+	// uploadRelayName is the relay that a tablet offers its pins to, or "".
+	uploadRelayName string
 
 	uploadTask, maintenanceTask, repairTask task
 }
 
-// Status describes the pinned files.
+// Status describes the pinned and the missing files.
 type Status struct {
 	// PinnedBytes is their size, and UnreplicatedBytes that of those which no relay is known to have.
 	PinnedBytes, UnreplicatedBytes int64
-	// DamagedCount counts the files, pinned or not, that have failed a read and are not yet repaired.
+	// DamagedCount counts the files, pinned or not, that have failed a read and are not yet repaired, unless a scan has found no reference.
 	DamagedCount int
+	// MissingCount counts the referenced files that a relay does not have. LostCount counts those that it has had, or has awaited for maxAbsence.
+	MissingCount, LostCount int
 	// IsDiskFull says that a relay has recently had no room for a file.
 	IsDiskFull bool
 	// IsErasureOverdue says that Config.RetentionAge should have removed a file.
@@ -119,6 +132,11 @@ func Open(ctx context.Context, config Config) (s *Service, err error) {
 	if s.unpinned, err = files.OpenStore(config.Directory.FS, config.Directory.Join(layout.AttachmentDirectoryName), s.admitDownload); err != nil {
 		return nil, err
 	}
+	duplicateDirectory := config.Directory.GetChild(layout.AttachmentDirectoryName).Join(duplicateDirectoryName)
+	if s.duplicates, err = files.OpenStore(config.Directory.FS, duplicateDirectory, admitPinned); err != nil {
+		config.Logger.Warn("cannot list the second copies of attachments", "error", err)
+	}
+	duplicates, _ := s.duplicates.List() // The first copies do not need them.
 	pinned, pinnedError := s.pinned.List()
 	unpinned, err := s.unpinned.List()
 	if err = errors.Join(pinnedError, err); err != nil {
@@ -130,20 +148,29 @@ func Open(ctx context.Context, config Config) (s *Service, err error) {
 	}
 	s.loadCache(unpinned)
 	s.loadMarks()
+	hasInventory := s.loadRecord(pinned, unpinned)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	config.Exchange.Serve(s.pinned)
 	config.Exchange.Serve(s.unpinned)
 	writtenCount, _ := s.host.CountOwnBlocks()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, entry := range pinned {
 		if !entry.IsPartial {
 			p := s.addPin(entry.Ref)
 			p.isNeeded, p.blockCount = true, writtenCount
 		}
 	}
-	if len(pinned)+len(unpinned) > 0 {
+	obsolete := s.loadDuplicates(duplicates, unpinned, writtenCount)
+	s.mutex.Unlock()
+	for _, ref := range obsolete {
+		_ = s.duplicates.Remove(ref) // The next start tries again.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(pinned)+len(unpinned)+len(duplicates) > 0 {
 		s.recordFile()
+	} else if hasInventory && config.IsRelay {
+		s.recordUse()
 	}
 	return s, nil
 }
@@ -154,6 +181,7 @@ func (s *Service) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.tasks.Wait()
+	s.closeOnce.Do(s.saveChanges)
 }
 
 // GetStatus does not use the disk.
@@ -161,7 +189,11 @@ func (s *Service) GetStatus() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := s.status
-	status.DamagedCount = len(s.pinned.ListDamaged()) + len(s.unpinned.ListDamaged())
+	status.DamagedCount = len(slices.DeleteFunc(append(s.pinned.ListDamaged(), s.unpinned.ListDamaged()...), func(ref files.Ref) bool {
+		return s.collector.isMarked(ref) && s.pins[ref] == nil
+	}))
+	counts := &s.record.counts
+	status.MissingCount, status.LostCount = counts[StateAbsent]+counts[StateLost], min(s.record.overdueCount, counts[StateAbsent])+counts[StateLost]
 	status.IsDiskFull = s.config.IsRelay && time.Since(s.refusedAt) < diskFullDuration
 	status.IsErasureOverdue = !s.collector.overdueAt.IsZero() && time.Now().After(s.collector.overdueAt)
 	return status
@@ -230,9 +262,6 @@ func (s *Service) fetch(ref files.Ref, options files.Options) (*files.Download, 
 	default:
 		store = s.unpinned
 	}
-	if !s.config.IsRelay && store == s.unpinned {
-		s.cache.add(ref)
-	}
 	s.mutex.Unlock()
 	return s.config.Exchange.Fetch(time.Now(), store, ref, options)
 }
@@ -247,7 +276,8 @@ func (s *Service) closeDownload(ref files.Ref, download *files.Download) {
 	s.recordFile()
 	s.mutex.Unlock()
 	if !s.config.IsRelay {
-		s.trimCache(s.config.CacheBytes)
+		s.unpinned.RemoveEmptyPartial(ref)
+		s.touchCached(ref)
 	} else if download.GetStatus().IsComplete {
 		s.recordCopy(ref)
 	}

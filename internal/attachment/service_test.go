@@ -36,6 +36,7 @@ func (h *testHost) AdmitBytes(int64, bool) error {
 func (*testHost) AnnounceStatus()                                          {}
 func (*testHost) IsReady() bool                                            { return false }
 func (*testHost) IsCurrent() bool                                          { return true }
+func (*testHost) IsIsolated() bool                                         { return false }
 func (*testHost) MayDownload() bool                                        { return true }
 func (*testHost) CountOwnBlocks() (writtenCount, confirmedCount uint64)    { return 0, 0 }
 func (*testHost) ScanValues(context.Context, func([]byte)) (uint64, error) { return 0, nil }
@@ -49,10 +50,12 @@ func requireNoError(t *testing.T, err error) {
 
 func openTablet(t *testing.T, host *testHost) *Service { return openService(t, host, false) }
 
+func makeConfig(host Host, disk vfs.FS, isRelay bool) Config {
+	return Config{Host: host, IsRelay: isRelay, Exchange: files.NewExchange(), Directory: layout.Directory{FS: disk}, CacheBytes: 35_000, Logger: slog.New(slog.DiscardHandler)}
+}
+
 func openService(t *testing.T, host *testHost, isRelay bool) *Service {
-	s, err := Open(t.Context(), Config{
-		Host: host, IsRelay: isRelay, Exchange: files.NewExchange(), Directory: layout.Directory{FS: host.disk}, CacheBytes: 35_000, Logger: slog.New(slog.DiscardHandler),
-	})
+	s, err := Open(t.Context(), makeConfig(host, host.disk, isRelay))
 	requireNoError(t, err)
 	t.Cleanup(s.Close)
 	return s

@@ -78,7 +78,13 @@ func (u *uploader) step() time.Duration {
 	}
 	relay := relays[index]
 	u.lostAt = time.Time{}
+	u.mutex.Lock()
+	u.uploadRelayName = u.relayName
+	u.mutex.Unlock()
 	unconfirmed, confirmed := u.splitPins(relay)
+	for _, ref := range unconfirmed[:min(len(unconfirmed), uploadBatchCount)] {
+		u.checkPin(ref)
+	}
 	ctx, cancel := context.WithTimeout(u.ctx, stallTimeout)
 	defer cancel()
 	_, isAccepted := u.askRelay(ctx, relay, unconfirmed[:min(len(unconfirmed), uploadBatchCount)], queryOffer)

@@ -72,7 +72,8 @@ func (s *Service) spreadUnpinned(ctx context.Context, countCopies func() int) er
 	kind := queryOffer
 	s.mutex.Lock()
 	for _, entry := range entries {
-		if _, isUnreferenced := s.collector.marks[entry.Ref]; !entry.IsPartial && !isUnreferenced {
+		// A relay keeps an unreferenced file for a revert. Its queries say for how long it has done so.
+		if !entry.IsPartial && (!s.collector.isMarked(entry.Ref) || s.config.IsRelay && !s.unpinned.IsDamaged(entry.Ref)) {
 			refs = append(refs, entry.Ref)
 		}
 	}

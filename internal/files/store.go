@@ -90,6 +90,25 @@ func (s *Store) Has(ref Ref) bool {
 	return err == nil && info.Size() == ref.GetStoredSize() && s.getFlaw(ref) == flawNone
 }
 
+// HasBytes reports whether the store has the file or a part of it, intact or not. It uses the disk.
+func (s *Store) HasBytes(ref Ref) bool {
+	// A download renames the partial file, so that comes first.
+	if info, err := s.fs.Stat(s.GetPath(ref) + partialSuffix); err == nil && info.Size() > 0 {
+		return true
+	}
+	_, err := s.fs.Stat(s.GetPath(ref))
+	return err == nil
+}
+
+// RemoveEmptyPartial deletes the file of a download that has ended before its first byte, and reports whether there was one.
+func (s *Store) RemoveEmptyPartial(ref Ref) bool {
+	s.downloadMutex.Lock()
+	defer s.downloadMutex.Unlock()
+	path := s.GetPath(ref) + partialSuffix
+	info, err := s.fs.Stat(path)
+	return err == nil && info.Size() == 0 && s.downloads[ref] == nil && s.fs.Remove(path) == nil
+}
+
 // Entry is a file in a Store.
 type Entry struct {
 	Ref
@@ -152,12 +171,18 @@ func (s *Store) Verify(ref Ref) error {
 	}
 	defer file.Close()
 	fileutil.EvictCleanPages(file.file)
+	if info, err := file.file.Stat(); err == nil && info.Size() > ref.GetStoredSize() {
+		return file.recordDamage(fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, ref, info.Size(), ref.GetStoredSize()))
+	}
 	_, err = io.Copy(io.Discard, file.NewReader())
 	return err
 }
 
 // IsDamaged reports whether a read of this process has found damage in the file, which is not yet repaired.
 func (s *Store) IsDamaged(ref Ref) bool { return s.getFlaw(ref) == flawDamaged }
+
+// MarkDamaged makes IsDamaged hold for a file that an earlier process has found damaged, or that is gone.
+func (s *Store) MarkDamaged(ref Ref) { s.setFlaw(ref, flawDamaged) }
 
 // ListDamaged returns the files for which IsDamaged holds, in the order of their IDs.
 func (s *Store) ListDamaged() []Ref {
@@ -240,6 +265,9 @@ func (w *Writer) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	return w.file.ReadAt(buffer, offset)
 }
+
+// NewReader returns a reader of what has been written.
+func (w *Writer) NewReader() io.Reader { return io.NewSectionReader(w, 0, w.builder.size) }
 
 // Sync does the slow part of Commit in advance.
 func (w *Writer) Sync() error {

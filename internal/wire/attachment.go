@@ -25,6 +25,10 @@ type AttachmentQuery struct {
 	HasAttachments bool
 	// IsOfCache limits an offer to the files that the relay's state refers to. The relay answers for the others as if it stored them.
 	IsOfCache bool
+	// UnreferencedMilliseconds is empty, or has an age for each of Files. One above 0 says that the sender, a relay, has the file and has kept it
+	// that long without a reference. A relay fetches such a file even without IsOffer, and keeps it for the rest of its retention.
+	// If that has ended, it answers as for IsOfCache. A relay that predates the field fetches only an offered file, and restarts its retention.
+	UnreferencedMilliseconds []uint64
 }
 
 func (m *AttachmentQuery) listFields() []field {
@@ -34,6 +38,7 @@ func (m *AttachmentQuery) listFields() []field {
 		{3, "offer", makeBool(&m.IsOffer)},
 		{4, "has-attachments", makeBool(&m.HasAttachments)},
 		{5, "of-cache", makeBool(&m.IsOfCache)},
+		{6, "unreferenced-ms", makeList(&m.UnreferencedMilliseconds, MaxAttachmentCount, makeUint[uint64])},
 	}
 }
 

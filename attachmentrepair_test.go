@@ -1,0 +1,98 @@
+package dagkv_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/files"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func (f *testFleet) getDuplicatePath(name string, content []byte) string {
+	return filepath.Join(f.options[name].DataDirectory, "attachments", "duplicates", files.ComputeRef(content).String())
+}
+
+func expectVerifyProblem(t *testing.T, node *dagkv.Node, expected string) {
+	t.Helper()
+	if report, err := node.Verify(t.Context()); err != nil || report.OK != (expected == "") || !strings.Contains(strings.Join(report.Problems, "\n"), expected) {
+		t.Fatalf("Verify = %+v, %v; expected the problem %q", report, err, expected)
+	}
+}
+
+func TestPinnedAttachmentSurvivesTheLossOfOneCopy(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet, photo := fleet.openReady("tablet", identity.RoleTablet, relay), makePhoto(1, 200_000)
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+	putPhoto(t, tablet, "photo", photo)
+	fleet.damagePhoto("tablet", photo, 100_000)
+	expectPhoto(t, tablet, "photo", photo)
+	// The pass that ends a verification has written the second copy again.
+	expectVerifyProblem(t, tablet, "")
+	requireNoError(t, os.Truncate(fleet.getDuplicatePath("tablet", photo), 1000))
+	expectVerifyProblem(t, tablet, "damaged")
+	requireNoError(t, os.Remove(fleet.findPhoto("tablet", photo)))
+	requireNoError(t, tablet.Backup(t.Context(), io.Discard))
+	expectVerifyProblem(t, tablet, "")
+	requireNoError(t, errors.Join(tablet.Close(), os.RemoveAll(filepath.Dir(fleet.findPhoto("tablet", photo)))))
+
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	requireNoError(t, errors.Join(tablet.WaitUntilCurrent(newTestContext(t)), tablet.Close()))
+	expectPhoto(t, relay, "photo", photo)
+	_, err := os.Stat(fleet.getDuplicatePath("tablet", photo))
+	requireErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestRelayReportsDamagedAndLostAttachmentsUntilTheirKeysAreDeleted(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay, damaged, lost := fleet.openReady("relay", identity.RoleRelay), makePhoto(1, 200_000), makePhoto(2, 200_000)
+	putPhoto(t, relay, "damaged", damaged)
+	putPhoto(t, relay, "lost", lost)
+	putValue(t, relay, "on its way", `"dagkv-attachment:`+files.ComputeRef([]byte("absent")).String()+`"`)
+	expectVerifyProblem(t, relay, "")
+	requireNoError(t, relay.Backup(t.Context(), io.Discard))
+
+	fleet.damagePhoto("relay", damaged, 100_000)
+	requireErrorIs(t, relay.Backup(t.Context(), io.Discard), files.ErrDamaged)
+	requireNoError(t, errors.Join(relay.Close(), os.Remove(fleet.findPhoto("relay", lost))))
+	relay = fleet.open("relay", identity.RoleRelay)
+	waitUntil(t, "the status has the damage", func() bool { return relay.Status().DamagedAttachments == 1 })
+	applyOperations(t, relay, dagkv.Operation{Key: "damaged", Delete: true})
+	expectVerifyProblem(t, relay, files.ComputeRef(lost).String()+" is lost")
+	requireErrorIs(t, relay.Backup(t.Context(), io.Discard), files.ErrDamaged)
+
+	putPhoto(t, relay, "lost", lost)
+	requireNoError(t, relay.Backup(t.Context(), io.Discard))
+}
+
+func TestSoleRelayRepairsAttachmentsFromATablet(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet, damaged, lost := fleet.openReady("tablet", identity.RoleTablet, relay), makePhoto(1, 200_000), makePhoto(2, 200_000)
+	putPhoto(t, tablet, "damaged", damaged)
+	putPhoto(t, tablet, "lost", lost)
+	requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+	expectVerifyProblem(t, relay, "")
+	fleet.damagePhoto("relay", damaged, 100_000)
+	requireNoError(t, os.Remove(fleet.findPhoto("relay", lost)))
+	expectVerifyProblem(t, relay, "damaged")
+	waitUntil(t, "the repair", func() bool { return relay.Status().DamagedAttachments == 0 && fleet.findPhoto("relay", lost) != "" })
+	requireNoError(t, tablet.Close())
+	expectPhoto(t, relay, "damaged", damaged)
+	expectPhoto(t, relay, "lost", lost)
+}
+
+func TestNewRelayFetchesDeletedAttachments(t *testing.T) {
+	fleet := newTestFleet(t)
+	first, photo := fleet.openReady("relay-1", identity.RoleRelay), makePhoto(1, 200_000)
+	putPhoto(t, first, "photo", photo)
+	applyOperations(t, first, dagkv.Operation{Key: "photo", Delete: true})
+	expectVerifyProblem(t, first, "")
+	fleet.open("relay-2", identity.RoleRelay, first)
+	fleet.waitForPhoto("relay-2", photo, true)
+}
