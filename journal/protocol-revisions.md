@@ -27,3 +27,26 @@ Edits are the first capability, since they were optional already. A test runs ea
   But a tablet sends its first fetch before that hello, to save a round trip. That catch-up then came without edits: 76 bytes per write instead of at most 10 in `TestUnusableSegmentIsBuiltAgain`.
   A node now assumes its own capabilities until the hello, and ignores a request for one that it lacks. A future capability must allow that, or wait for the hello.
 - The census listed the open file description lock as code for earlier programs. It stays: `flock` would not conflict with the lock of a running third release, and two processes could then open one directory during an upgrade.
+
+## Keeping the fourth release's revision
+
+Layers were built while the revision was still unreleased, and raised it from 20 to 24, and the store's from 2 to 3. Then 2bb644c became a release, whose changelog says that later ones sync with it.
+
+| Change | What the fourth release did with it | Choice |
+|---|---|---|
+| Chunk format 4: a flag for groups of short names, and no flag for edits | It ended the connection. | Format 3 again. Groups are a last section that is omitted if empty. A peer without capability 2 gets their floor, which is what that release makes of any name after 16 overwrites. |
+| A request without the flag for edits | It misread all later flags. | The flag is sent as 0, and ignored. |
+| The query `superseded` | It refused it, and a refusal makes the asker wait for that peer. | Capability 3. Taking such a peer for one that knows nothing would let a merge show a false conflict, so it is not counted at all. |
+| A resumed header | It took the offset for one in the payload. | Capability 4. |
+| The attachment bytes of a device record, before its rows | It read them as rows without an owner, and ended the connection between two relays. | They follow the rows, whose decoder ignores a rest. |
+| The access 3 of a grant | It refused the statement, and ended each connection that brought it. | A further entry for a dataset that does not exist. A capability cannot help, since a relay cannot sign a translation, and withholding the grant would leave the old access in force. |
+| Store revision 3 | Revision 2 was refused. | It only adds keys and files, so a start raises the number in place. |
+
+Breaking the protocol once was the alternative. It would have cost each fleet a day on which tablets cannot upload, to save about 80 lines.
+
+The costs last only while a fleet is mixed. No layers are built while the root is a relay of the fourth release, and its tablets get snapshots without edits. A device that leaves a dataset waits until it reaches an upgraded relay.
+
+A wrong guess: the first version counted a relay for layers only after its hello. A tablet that resumed a download after a restart then saw no relay, and fetched blocks instead.
+The first version of the mixed case also passed without the floor, since its relay had preferred key ranges, so no tablet had a group. The case now requires layer files.
+
+`fourth_release_syncs_with_current` and `released_datasets_open_whole` run the released binary beside the current one.

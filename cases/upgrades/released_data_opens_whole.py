@@ -2,7 +2,7 @@
 """Each earlier release writes values, conflicts, tombstones, values of 1 MiB and unreplicated writes. The current release then opens its data directories,
 restores its backups and imports its CAR files. Each must have every live version with its ID, time, author and bytes, must pass `dagkv verify`, and must upload its unreplicated writes.
 
-The fleets run the first release, the second, the first followed by the second, and the third.
+The fleets run the first release, the second, the first followed by the second, the third, and the fourth.
 One tablet of each has joined by snapshot, and one is killed instead of stopped.
 TEST_CONTROL=1 opens the same data with the release that wrote it."""
 import os, sys
@@ -187,6 +187,6 @@ def check_release(commits: list[str]) -> None:
 
 
 set_up()
-for release_commits in ["fbfa372"], ["caf0db8"], ["fbfa372", "caf0db8"], ["47eee03"]:
+for release_commits in ["fbfa372"], ["caf0db8"], ["fbfa372", "caf0db8"], ["47eee03"], ["2bb644c"]:
     check_release(release_commits)
 finish_check(failures)

@@ -118,7 +118,7 @@ func requireRelayFixture(t *testing.T, node *dagkv.Node, fixtures string) {
 }
 
 func listFixtureVersions() []string {
-	versions := []string{secondRelease, thirdRelease}
+	versions := []string{secondRelease, thirdRelease, fourthRelease}
 	for format := 1; format <= store.Format; format++ {
 		versions = append(versions, "v"+strconv.Itoa(format))
 	}

@@ -26,6 +26,9 @@ import (
 // thirdRelease names the fixtures that commit 47eee03 wrote.
 const thirdRelease = "47eee03"
 
+// fourthRelease names the fixtures that commit 2bb644c wrote.
+const fourthRelease = "2bb644c"
+
 // listMigratedFixtures returns stores with unsent, moved and staged blocks of format 1, a fork in a hole, and kept blocks.
 func listMigratedFixtures() []string {
 	return []string{"v1/snapshot", "v1/relay", thirdRelease + "/merged", thirdRelease + "/kept", thirdRelease + "/unplaced"}

@@ -10,9 +10,6 @@ import (
 // MaxTextBytes limits each string of a Device.
 const MaxTextBytes = 64
 
-// attachmentMarker cannot begin encoded rows, whose owner has a name.
-const attachmentMarker = 0
-
 // Device is one record of the table.
 type Device struct {
 	Name    string
@@ -145,11 +142,13 @@ func (d *Device) Encode() []byte {
 			data = appendText(data, name)
 		}
 	}
-	if report.UnreplicatedAttachmentBytes > 0 {
-		data = codec.AppendUints(data, attachmentMarker, report.UnreplicatedAttachmentBytes)
-	}
 	if len(d.Rows.Rows) > 0 {
 		data = d.Rows.AppendEncoding(data)
+	} else if report.UnreplicatedAttachmentBytes > 0 {
+		data = DeviceRows{Owner: d.Name}.AppendEncoding(data)
+	}
+	if report.UnreplicatedAttachmentBytes > 0 {
+		data = codec.AppendUints(data, report.UnreplicatedAttachmentBytes)
 	}
 	return data
 }
@@ -182,11 +181,13 @@ func DecodeDevice(data []byte) (Device, error) {
 			report.AwaitedNames[index] = readText(reader)
 		}
 	}
-	if reader.Len() > 0 && data[len(data)-reader.Len()] == attachmentMarker {
-		_, report.UnreplicatedAttachmentBytes = reader.Uint(), reader.Uint()
+	if reader.Len() > 0 {
+		if rows := ReadDeviceRows(reader); len(rows.Rows) > 0 {
+			device.Rows = rows
+		}
 	}
 	if reader.Len() > 0 {
-		device.Rows = ReadDeviceRows(reader)
+		report.UnreplicatedAttachmentBytes = reader.Uint()
 	}
 	if device.Name == "" {
 		reader.Failf("device name is empty")

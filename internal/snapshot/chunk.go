@@ -22,7 +22,7 @@ import (
 )
 
 // Format is the version of the chunk encoding and of a download's directory.
-const Format = 4
+const Format = 3
 
 // Limits of one chunk.
 const (
@@ -58,7 +58,7 @@ const (
 	columnNameTime           // per name and floor, the newest first: difference to the previous time
 	columnNameCheck          // per name and floor
 	columnOrigin             // per carried version
-	columnGroup              // per version with groups of short names
+	columnGroup              // per version with groups of short names; the column is omitted if it is empty
 	columnCount
 )
 
@@ -105,6 +105,8 @@ type chunkBuilder struct {
 	dots      []block.Dot
 	lastKey   []byte
 	last      block.Version
+	// groupedEnd follows the index of the last version in columnGroup.
+	groupedEnd int
 	// isCompact allows the compact form. structuredBytes counts the values that it shrinks.
 	isCompact       bool
 	structuredBytes int

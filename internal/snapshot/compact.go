@@ -41,6 +41,7 @@ const (
 	fieldSameWriter
 	fieldWriter
 	fieldSequence
+	fieldReserved
 )
 
 func isStructured(value []byte) bool {
@@ -87,6 +88,9 @@ func (c *versionCoder) codeVersion(version *store.SnapshotVersion, value *delta.
 			version.Content = new(store.Content)
 		}
 		version.Content.Author, authorNumber = c.CodeText(fieldAuthor, version.Content.Author)
+		if c.CodeBool(fieldReserved, 0, false) {
+			c.Failf("the reserved flag of key %.64q is set", version.Key)
+		}
 		*value = c.CodeEdit(*value, false, version.Version.Time)
 	}
 	version.Dot = c.codeDot(version.Dot, authorNumber)

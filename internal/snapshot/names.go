@@ -21,7 +21,6 @@ const maxHeldNames, maxSentNames = 256, 512
 const (
 	flagHasFloor = 1 << iota
 	flagHasOrigin
-	flagHasGroups
 	nameCountShift = iota
 )
 
@@ -43,7 +42,8 @@ func (b *chunkBuilder) addNames(version store.SnapshotVersion) {
 		addName(set.Floor)
 	}
 	if len(set.Groups) > 0 {
-		info, b.columns[columnGroup] = info|flagHasGroups, appendGroups(b.columns[columnGroup], set.Groups, version.Version.Time)
+		column := codec.AppendUints(b.columns[columnGroup], uint64(len(b.dots)-b.groupedEnd))
+		b.columns[columnGroup], b.groupedEnd = appendGroups(column, set.Groups, version.Version.Time), len(b.dots)+1
 	}
 	if !version.Origin.IsLegacy() {
 		info, b.columns[columnOrigin] = info|flagHasOrigin, version.Origin.Append(b.columns[columnOrigin])
@@ -74,7 +74,10 @@ func readGroups(reader *codec.Reader, greatestTime uint64) []names.Group {
 }
 
 func (b *chunkBuilder) appendNameColumns(encoded []byte) []byte {
-	for _, column := range b.columns[columnNameInfo:] {
+	for _, column := range b.columns[columnNameInfo:columnGroup] {
+		encoded = pack.AppendCompressed(encoded, column)
+	}
+	if column := b.columns[columnGroup]; len(column) > 0 {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
 	return encoded
@@ -83,14 +86,16 @@ func (b *chunkBuilder) appendNameColumns(encoded []byte) []byte {
 // readNameColumns completes c.Versions.
 func (c *Chunk) readNameColumns(reader *codec.Reader) (err error) {
 	var columns [columnCount]codec.Reader
-	readColumns(reader, columns[columnNameInfo:])
+	if readColumns(reader, columns[columnNameInfo:columnGroup]); reader.Len() > 0 {
+		readColumns(reader, columns[columnGroup:])
+	}
 	if c.coderError != nil || reader.Err() != nil {
 		return nil // The caller reports it.
 	}
 	names := make([]store.Name, columns[columnNameCheck].Len()/4)
 	for i := range c.Versions {
 		version, infos := &c.Versions[i], &columns[columnNameInfo]
-		info := infos.Count(min(len(names), maxSentNames)<<nameCountShift | flagHasFloor | flagHasOrigin | flagHasGroups)
+		info := infos.Count(min(len(names), maxSentNames)<<nameCountShift | flagHasFloor | flagHasOrigin)
 		previous := store.Name{Time: version.Version.Time}
 		readName := func() store.Name {
 			var check [4]byte
@@ -112,19 +117,28 @@ func (c *Chunk) readNameColumns(reader *codec.Reader) (err error) {
 		if info&flagHasFloor != 0 {
 			version.Names.Floor = readName()
 		}
-		if info&flagHasGroups != 0 {
-			version.Names.Groups = readGroups(&columns[columnGroup], version.Version.Time)
-		}
 		if info&flagHasOrigin != 0 {
 			if version.Origin = block.ReadDot(&columns[columnOrigin]); !version.Origin.IsValid() {
 				infos.Failf("origin %s is invalid", version.Origin)
 			}
 		}
 	}
+	c.readGroupColumn(&columns[columnGroup])
 	for i := range columns {
 		err = errors.Join(err, columns[i].Finish())
 	}
 	return err
+}
+
+func (c *Chunk) readGroupColumn(column *codec.Reader) {
+	for rest := c.Versions; column.Len() > 0 && len(rest) > 0; rest = rest[1:] {
+		rest = rest[column.Count(len(rest)-1):]
+		version := &rest[0]
+		if version.Names == nil {
+			version.Names = new(store.NameSet)
+		}
+		version.Names.Groups = readGroups(column, version.Version.Time)
+	}
 }
 
 // readNames returns the newest names of key, and those of held that the pinned view has. The result is valid until the next call.
@@ -132,6 +146,12 @@ func (p *Producer) readNames(key []byte, held []store.Name) *store.NameSet {
 	held = slices.DeleteFunc(slices.Clone(held), func(name store.Name) bool { return !p.names.Contains(key, name) })
 	if p.sentNames = p.names.ReadNewest(key); len(held) > 0 {
 		p.sentNames.Names = slices.Compact(slices.SortedFunc(slices.Values(append(held, p.sentNames.Names...)), store.Name.Compare))
+	}
+	if p.OmitsGroups {
+		for _, group := range p.sentNames.Groups {
+			p.sentNames.RaiseFloor(group.GetFloor())
+		}
+		p.sentNames.Groups = nil
 	}
 	return &p.sentNames
 }

@@ -19,6 +19,9 @@ const maxScannedKeys = 64 << 10
 // Producer streams one request from a pinned view. A version that it cannot read
 // fails the request, since the receiver would count its block without having it.
 type Producer struct {
+	// OmitsGroups replaces groups of short names with a floor, for a receiver without wire.CapabilityLayers.
+	OmitsGroups bool
+
 	source *store.Store
 	pin    *store.Pin
 	base   *dag.Ancestors

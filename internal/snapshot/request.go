@@ -100,7 +100,8 @@ func (f *Filter) covers(dot block.Dot) bool {
 func (r *Request) Encode() []byte {
 	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
-	encoded = codec.AppendBool(codec.AppendBool(encoded, r.IsListing), r.NeedsPlain)
+	const reservedFlag = false
+	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, reservedFlag), r.IsListing), r.NeedsPlain)
 	encoded = appendFilter(codec.AppendBool(codec.AppendBool(encoded, r.IsDigests), r.OmitsMarkers), r.Filter)
 	encoded = codec.AppendUints(codec.AppendBool(encoded, r.HeldNames != nil), uint64(len(r.Excluded)))
 	for _, excluded := range r.Excluded {
@@ -127,7 +128,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	r.Interval = Interval{readKey(reader), readKey(reader)}
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
-	r.SkipThrough, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool()
+	r.SkipThrough, _, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool(), reader.Bool()
 	r.IsDigests, r.OmitsMarkers, r.Filter = reader.Bool(), reader.Bool(), readFilter(reader)
 	hasHeldNames, excludedEnd := reader.Bool(), r.After
 	for range reader.Count(maxListedRanges) {

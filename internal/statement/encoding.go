@@ -2,9 +2,12 @@ package statement
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/identity"
@@ -59,19 +62,45 @@ func (s *Statement) encodeBody() []byte {
 		}
 		return body
 	}
-	body = codec.AppendUints(body, uint64(len(s.Entries)))
+	entries := slices.Clone(s.Entries)
 	for _, entry := range s.Entries {
-		if body = appendText(body, entry.Dataset); entry.ReadEndSerial != 0 {
-			body = codec.AppendUints(body, accessReadEnded, entry.LeavingSerial, entry.ReadEndSerial)
-		} else {
-			body = codec.AppendUints(body, uint64(entry.Access), entry.LeavingSerial)
+		if entry.ReadEndSerial != 0 {
+			entries = append(entries, Entry{Dataset: makeReadEndName(entry.Dataset), LeavingSerial: entry.ReadEndSerial})
 		}
+	}
+	body = codec.AppendUints(body, uint64(len(entries)))
+	for _, entry := range entries {
+		body = codec.AppendUints(appendText(body, entry.Dataset), uint64(entry.Access), entry.LeavingSerial)
 	}
 	return body
 }
 
-// accessReadEnded encodes the AccessNone of an entry that has a ReadEndSerial.
-const accessReadEnded = 3
+// makeReadEndName names the further entry whose LeavingSerial encodes the ReadEndSerial of dataset. A signed statement
+// cannot be translated for a peer, and the fourth release refuses a new field, but ignores an entry without a descriptor.
+func makeReadEndName(dataset string) string {
+	digest := sha256.Sum256([]byte(dataset))
+	return readEndPrefix + hex.EncodeToString(digest[:16])
+}
+
+const readEndPrefix = "read-end-"
+
+// foldReadEnds reverses what encodeBody adds to the entries.
+func foldReadEnds(entries []Entry) []Entry {
+	serials := make(map[string]uint64)
+	entries = slices.DeleteFunc(entries, func(entry Entry) bool {
+		isReadEnd := entry.Access == AccessNone && len(entry.Dataset) == len(makeReadEndName("")) && strings.HasPrefix(entry.Dataset, readEndPrefix)
+		if isReadEnd {
+			serials[entry.Dataset] = entry.LeavingSerial
+		}
+		return isReadEnd
+	})
+	for index := range entries {
+		if entry := &entries[index]; entry.Access == AccessNone {
+			entry.ReadEndSerial = serials[makeReadEndName(entry.Dataset)]
+		}
+	}
+	return entries
+}
 
 // Parse decodes a binary form without a check of its signature. It copies raw. An error wraps ErrInvalid.
 func Parse(raw []byte) (*Statement, error) {
@@ -95,12 +124,9 @@ func Parse(raw []byte) (*Statement, error) {
 		s.Descriptor = d
 	case KindGrant, KindDeparture:
 		for range reader.Count(reader.Len()) {
-			entry := Entry{Dataset: string(reader.Bytes()), Access: Access(reader.Count(accessReadEnded)), LeavingSerial: reader.Uint()}
-			if entry.Access == accessReadEnded {
-				entry.Access, entry.ReadEndSerial = AccessNone, reader.Uint()
-			}
-			s.Entries = append(s.Entries, entry)
+			s.Entries = append(s.Entries, Entry{Dataset: string(reader.Bytes()), Access: Access(reader.Count(int(AccessWrite))), LeavingSerial: reader.Uint()})
 		}
+		s.Entries = foldReadEnds(s.Entries)
 	default:
 		reader.Failf("unknown kind %d", s.Key.Kind)
 	}

@@ -85,10 +85,10 @@ func (s *Session) endLayerFetch(reason wire.EndReason) {
 	s.layers.mayOffer, s.layers.hasOffered = false, false
 }
 
-// findLayerRelay returns the upstream if that is a relay, and otherwise any relay, or nil.
+// findLayerRelay returns the upstream if that is a relay with wire.CapabilityLayers, and otherwise any such relay, or nil.
 func (r *Replica) findLayerRelay() (relay *Session) {
 	for _, s := range r.sessions {
-		if s.peer.IsRelay && !s.hasFailed && (relay == nil || s == r.upstream) {
+		if s.peer.IsRelay && !s.hasFailed && s.hasCapability(wire.CapabilityLayers) && (relay == nil || s == r.upstream) {
 			relay = s
 		}
 	}
@@ -157,10 +157,11 @@ func (r *Replica) CountLayerInstallations() uint64 { return r.totals.layerInstal
 // requestContents sends the next request of fetch, unless one is open. It asks a relay first, and after a failure each peer in turn.
 func (r *Replica) requestContents(fetch *layersync.ContentFetch) {
 	s := r.findLayerRelay()
-	if fetch.FailureCount > 0 && len(r.sessions) > 0 {
-		s = r.sessions[fetch.FailureCount%len(r.sessions)]
+	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(peer *Session) bool { return !peer.hasCapability(wire.CapabilityLayers) })
+	if fetch.FailureCount > 0 && len(peers) > 0 {
+		s = peers[fetch.FailureCount%len(peers)]
 	}
-	if s == nil || s.hasFailed || s.peer.IsReadOnly || s.layers.contentFetch != nil {
+	if s == nil || s.hasFailed || !s.hasHello || s.peer.IsReadOnly || s.layers.contentFetch != nil {
 		return
 	}
 	if request := fetch.TakeRequest(s.sender.Size.GetMessageLimit()); request != nil {

@@ -177,6 +177,7 @@ func (s *Session) startRequest(now time.Time, m *wire.SnapshotRequest) error {
 	if release(); err != nil {
 		return err
 	}
+	s.producer.OmitsGroups = !s.hasCapability(wire.CapabilityLayers)
 	return s.startChunk(now, m)
 }
 

@@ -69,7 +69,7 @@ func (r *Replica) collectVerdicts(query wire.Query, verdicts []block.Verdict, is
 	})
 	for _, s := range r.sessions {
 		switch {
-		case s.hasFailed || !s.offer.hasAnnouncement || s.peer.IsReadOnly || !isSelected(s):
+		case s.hasFailed || !s.offer.hasAnnouncement || s.peer.IsReadOnly || !s.hasCapability(wire.CapabilityVerdicts) || !isSelected(s):
 		case len(s.queries.open) >= maxOpenQueries:
 			isRefused = true
 		default:

@@ -49,7 +49,7 @@ type outgoingPack struct {
 func (d *Sender) newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Partial) *outgoingPack {
 	start := &wire.PackStart{HeaderSize: len(header), PayloadSize: len(payload)}
 	// A header depends on the earlier packs of the stream. But a block that no connection completes becomes the first pack of each.
-	start.ResumesHeader = isRepeatable && d.Size.isLargeHeader(len(header)) && len(header)+len(payload) <= wire.MaxPayloadBytes
+	start.ResumesHeader = isRepeatable && d.fetch.mayResumeHeaders && d.Size.isLargeHeader(len(header)) && len(header)+len(payload) <= wire.MaxPayloadBytes
 	var resumedHeader []byte
 	if start.ResumesHeader {
 		resumedHeader = header

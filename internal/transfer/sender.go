@@ -45,6 +45,8 @@ type Conditions struct {
 	IsLagging bool
 	// MayEcho allows a push to include a few of the peer's own blocks, so that it shares its pack.
 	MayEcho bool
+	// MayResumeHeaders says that the peer has wire.CapabilityResumedHeaders.
+	MayResumeHeaders bool
 	// HasFanOut says that many relays get the same push as this peer, except for their own blocks.
 	HasFanOut bool
 }
@@ -95,6 +97,8 @@ type Sender struct {
 // servedFetch is the state of one fetch. It is zero in PhaseIdle.
 type servedFetch struct {
 	request *wire.Fetch
+	// mayResumeHeaders is Conditions.MayResumeHeaders.
+	mayResumeHeaders bool
 	// plan remains in PhaseFollowing only while the peer has blocks that this node lacks.
 	plan *dag.Plan
 	// hasCaughtUp says that CaughtUp has been sent. A later PhasePlanning needs no claims.
@@ -146,6 +150,9 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 	taken := d.takeInputs(!conditions.DefersRequest)
 	if taken.request != nil {
 		d.phase, d.fetch = PhaseStarting, servedFetch{request: taken.request, packer: packer{server: d.server}}
+	} else if d.phase != PhaseIdle {
+		// Only these conditions are sure to follow the peer's hello, which precedes its request.
+		f.mayResumeHeaders = conditions.MayResumeHeaders
 	}
 	switch {
 	case d.phase == PhaseIdle:

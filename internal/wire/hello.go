@@ -8,9 +8,9 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// Revision tells apart the builds of one transport.Protocol that cannot sync. Raise it with each
-// incompatible change on any lane. Once a revision is released, a new feature is a Capability instead.
-const Revision = 24
+// Revision tells apart the builds of one transport.Protocol that cannot sync. This one is released, so it
+// stays: a change on any lane is either a field or a message that a peer may skip, or a Capability.
+const Revision = 20
 
 // ErrRevisionMismatch ends a connection with a peer that has another Revision.
 var ErrRevisionMismatch = errors.New("peer has another revision of the protocol")
@@ -18,14 +18,24 @@ var ErrRevisionMismatch = errors.New("peer has another revision of the protocol"
 // Capability names an optional feature. A connection uses it only if both ends list it. A number is never reused.
 type Capability uint64
 
-// CapabilityEdits lets a relay send a tablet compact packs, whose values are edits of the versions that they supersede.
-const CapabilityEdits Capability = 1
+const (
+	// CapabilityEdits lets a relay send a tablet compact packs, whose values are edits of the versions that they supersede.
+	CapabilityEdits Capability = 1
+	// CapabilityLayers allows a ContentRequest, and groups of short names in a snapshot chunk.
+	CapabilityLayers Capability = 2
+	// CapabilityVerdicts allows a query with PredicateSuperseded.
+	CapabilityVerdicts Capability = 3
+	// CapabilityResumedHeaders allows PackStart.ResumesHeader.
+	CapabilityResumedHeaders Capability = 4
+)
 
 // maxCapabilities limits Hello.Capabilities.
 const maxCapabilities = 256
 
 // ListCapabilities returns the capabilities of this build.
-func ListCapabilities() []Capability { return []Capability{CapabilityEdits} }
+func ListCapabilities() []Capability {
+	return []Capability{CapabilityEdits, CapabilityLayers, CapabilityVerdicts, CapabilityResumedHeaders}
+}
 
 // Hello is the first message in each direction.
 type Hello struct {

@@ -15,8 +15,11 @@ import (
 // Format is the version of the directory layout, the log records and the index keys. Package migration raises an earlier one.
 const Format = 4
 
-// Revision tells apart the unreleased builds of Format, which refuse each other's stores. Raise it with each change of a stored format.
+// Revision is raised once per release that adds to the stored formats, so that earlier releases refuse the store.
 const Revision = 3
+
+// firstReleasedRevision and the later ones open without a migration, since each has only added to the previous one.
+const firstReleasedRevision = 2
 
 // migratingRevision is that of a store whose migration to Format is unfinished.
 const migratingRevision = 0
@@ -44,8 +47,13 @@ func CheckFormatText(subject string, text []byte) (needsMigration bool, err erro
 	for format := 1; format <= Format; format++ {
 		needsMigration = needsMigration || bytes.Equal(text, formatVersion(format, migratingRevision))
 	}
-	if needsMigration || bytes.Equal(text, MakeFormatText()) {
-		return needsMigration, nil
+	if needsMigration {
+		return true, nil
+	}
+	for revision := firstReleasedRevision; revision <= Revision; revision++ {
+		if bytes.Equal(text, formatVersion(Format, revision)) {
+			return false, nil
+		}
 	}
 	return false, fmt.Errorf("%s has format %.40q, and this release reads up to \"dagkv store %d.%d\": upgrade dagkv", subject, bytes.TrimSpace(text), Format, Revision)
 }
@@ -97,8 +105,13 @@ func (d Directory) CheckFormat() (needsMigration bool, err error) {
 	case string(text) == RestoringFormat:
 		return false, fmt.Errorf("%s holds an interrupted restore: delete the directory and restore again", d.Path)
 	}
-	if needsMigration, err = CheckFormatText(d.Path, text); needsMigration && !bytes.Equal(text, MakeMigratingFormatText()) {
-		err = d.OverwriteFormat(MakeMigratingFormatText())
+	needsMigration, err = CheckFormatText(d.Path, text)
+	raised := MakeFormatText()
+	if needsMigration {
+		raised = MakeMigratingFormatText()
+	}
+	if err == nil && !bytes.Equal(text, raised) {
+		err = d.OverwriteFormat(raised)
 	}
 	return needsMigration, err
 }
