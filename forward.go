@@ -8,7 +8,9 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/changefeed"
 	"github.com/norvane/dagkv/internal/keyhistory"
@@ -21,7 +23,10 @@ const forwardBatchKeys, forwardBatchBytes = 1000, 4 << 20
 // ForwardOptions selects what Forward copies.
 type ForwardOptions struct {
 	// Prefix selects the keys. They keep their names.
+	// It is ErrInvalid if it is itself a key, such as "orders/1", and would also select a key that is not below it, such as "orders/17".
 	Prefix string
+	// Key, instead of Prefix, selects one key and those below it, which start with Key and a slash.
+	Key string
 	// To is the name of a dataset that this device may write.
 	To string
 	// Follow goes on with later edits, instead of ending after the present keys.
@@ -59,6 +64,8 @@ type forwarder struct {
 	// carriers are not committed. The versions of one original block share one, so that a batch usually stays whole.
 	carriers     map[carrierKey]*block.Block
 	carrierBytes int
+	// walk reads the history of the source.
+	walk keyhistory.Walk
 	// pinned has the attachments of carriers. deferredKeys await theirs.
 	pinned       []pinnedContent
 	deferredKeys map[string]bool
@@ -79,20 +86,30 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 	if err := f.commit(ctx); err != nil {
 		return err
 	}
+	if err := f.checkSelection(ctx); err != nil {
+		return err
+	}
 	f.deferredKeys = map[string]bool{}
 	defer f.endAttachments(false)
 	feedContext, cancelFeed := context.WithCancel(ctx)
 	defer cancelFeed()
 	// The feed starts before the copy, so that no edit falls between them.
-	changes, err := f.source.Changes(feedContext, ChangeOptions{Since: CursorNow, Prefix: f.options.Prefix, Follow: f.options.Follow, Gaps: true, Raw: true})
+	changes, err := f.source.Changes(feedContext, ChangeOptions{Since: CursorNow, Prefix: f.options.Prefix + f.options.Key, Follow: f.options.Follow, Gaps: true, Raw: true})
 	if err != nil {
 		return err
 	}
+	prefix := f.options.Prefix
+	if f.options.Key != "" {
+		prefix = f.options.Key + "/"
+		if err := f.forwardKeys(ctx, []string{f.options.Key}, false); err != nil {
+			return err
+		}
+	}
 	for startAfter, isListed := "", false; !isListed; {
-		keys, err := f.listKeys(ctx, f.source, startAfter)
+		keys, err := listKeys(ctx, f.source, prefix, startAfter)
 		var copiedKeys []string
 		if err == nil {
-			copiedKeys, err = f.listKeys(ctx, f.destination, startAfter) // The source may have purged one.
+			copiedKeys, err = listKeys(ctx, f.destination, prefix, startAfter) // The source may have purged one.
 		}
 		if err == nil {
 			keys = slices.Compact(slices.Sorted(slices.Values(append(keys, copiedKeys...))))
@@ -112,7 +129,9 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 			return err
 		}
 		for _, operation := range change.Operations {
-			changedKeys[operation.Key] = true
+			if operation.Key == f.options.Key || strings.HasPrefix(operation.Key, prefix) {
+				changedKeys[operation.Key] = true
+			}
 		}
 		if change.Cursor != "" || len(changedKeys) >= forwardBatchKeys {
 			if err := f.forwardKeys(ctx, slices.Sorted(maps.Keys(changedKeys)), true); err != nil {
@@ -124,10 +143,35 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 	return f.checkDeferredKeys()
 }
 
-// listKeys returns up to forwardBatchKeys keys after startAfter, also those that have only tombstones.
-func (f *forwarder) listKeys(ctx context.Context, n *Node, startAfter string) (keys []string, err error) {
+// checkSelection refuses a prefix that was probably meant as one key, since the tombstones of the other keys would delete their copies for good.
+func (f *forwarder) checkSelection(ctx context.Context) error {
+	prefix := f.options.Prefix
+	switch {
+	case f.options.Key != "" && prefix != "":
+		return fmt.Errorf("%w: a forward takes a key or a prefix, and has both %.64q and %.64q", ErrInvalid, f.options.Key, prefix)
+	case f.options.Key != "":
+		return api.ValidateKey(f.options.Key)
+	case prefix == "" || strings.HasSuffix(prefix, "/"):
+		return nil
+	}
+	keys, err := listKeys(ctx, f.source, prefix, "")
+	if err != nil || len(keys) == 0 || keys[0] != prefix {
+		return err
+	}
+	// Valid UTF-8 has no byte 0xff, so this skips exactly the keys below prefix.
+	laterKeys, err := listKeys(ctx, f.source, prefix, prefix+"/\xff")
+	for _, key := range slices.Concat(keys[1:], laterKeys) {
+		if !strings.HasPrefix(key, prefix+"/") {
+			return fmt.Errorf("%w: the prefix %.64q is itself a key, and would also select %.64q; select it as a key (--key)", ErrInvalid, prefix, key)
+		}
+	}
+	return err
+}
+
+// listKeys returns up to forwardBatchKeys keys with prefix after startAfter, also those that have only tombstones.
+func listKeys(ctx context.Context, n *Node, prefix, startAfter string) (keys []string, err error) {
 	err = n.gate.UseData(ctx, func() (err error) {
-		scanner, err := n.gate.Store.NewScanner([]byte(f.options.Prefix), []byte(startAfter))
+		scanner, err := n.gate.Store.NewScanner([]byte(prefix), []byte(startAfter))
 		if err != nil {
 			return err
 		}
@@ -199,9 +243,9 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 	} else if err == nil {
 		err = f.copyAttachments(ctx, copies)
 	}
-	if err == nil {
-		for _, copied := range copies {
-			f.addCarrier(copied)
+	for i := 0; i < len(copies) && err == nil; i++ {
+		if err = f.addAncestors(ctx, copies[i]); err == nil {
+			f.addCarrier(copies[i])
 		}
 	}
 	return err
@@ -232,66 +276,6 @@ func (f *forwarder) copyPurgedTombstone(ctx context.Context, key string, forward
 		}}, err
 	}
 	return nil, f.source.gate.UseData(ctx, f.source.requireHistory)
-}
-
-// requireHistory fails unless n stores every block that it has merged. The caller is within useStore.
-func (n *Node) requireHistory() error {
-	switch {
-	case n.gate.Store.View().CountUnstored() == 0:
-		return nil
-	case n.gate.Replica.IsFillingHoles():
-		return fmt.Errorf("%w: it is still fetching the history of dataset %q", ErrNotReady, n.name)
-	}
-	return fmt.Errorf("%w: device %q lacks history of dataset %q, and could revive overwritten values; forward on a relay that has all of it",
-		ErrInvalid, n.credentials.Name, n.name)
-}
-
-// listSuperseded returns, in ascending order, those of the destination's versions present that the source has had, and has superseded by one of live.
-// It fails if the source may have forgotten one of forwarded, those of present that are copies.
-func (f *forwarder) listSuperseded(key []byte, live, present, forwarded []store.Entry) (superseded []block.Version, err error) {
-	source := f.source.gate.Store
-	for _, entry := range slices.Backward(present) {
-		version := entry.Version
-		if version.Time >= live[0].Version.Time || containsVersion(live, version) {
-			continue
-		}
-		// The name of a superseded version outlasts its block, and the block outlasts the last 16 names of a key.
-		isSuperseded, err := source.IsSuperseded(key, version, block.Dot{})
-		if err == nil && !isSuperseded {
-			isSuperseded, err = isStoredAndSuperseded(source, key, version)
-		}
-		if err == nil && !isSuperseded && containsVersion(forwarded, version) {
-			err = f.source.requireHistory()
-		}
-		if err != nil {
-			return nil, err
-		} else if isSuperseded {
-			superseded = append(superseded, version)
-		}
-	}
-	return superseded, nil
-}
-
-// isStoredAndSuperseded reports whether source has the block that wrote a version of key, and that is not live. The caller has locked the positions.
-func isStoredAndSuperseded(source *store.Store, key []byte, version block.Version) (bool, error) {
-	// Another forwarder may have copied a version that is only now arriving here, so live must include its block.
-	end := source.View().End
-	live, err := source.FindVersions(key)
-	if err != nil || containsVersion(live, version) {
-		return false, err
-	}
-	positions, err := source.FindVersionPositions(key, version)
-	walk, step := &keyhistory.Walk{Store: source, Key: key}, &keyhistory.Step{}
-	for i := 0; i < len(positions) && err == nil && !step.HasBlock; i++ {
-		if err = walk.ReadBlock(positions[i], version, step); errors.Is(err, store.ErrPruned) {
-			err = nil
-		}
-	}
-	return step.HasBlock && (step.Position < end || store.IsFilledPosition(step.Position)), err
-}
-
-func containsVersion(entries []store.Entry, version block.Version) bool {
-	return slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Version == version })
 }
 
 // addCarrier takes a carrier of one operation, whose key is the greatest so far.

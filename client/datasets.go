@@ -78,5 +78,11 @@ func (c *Client) AddStatement(ctx context.Context, data []byte) error {
 // Forward is dagkv.Node.Forward. The node forwards only while the iteration lasts.
 func (c *Client) Forward(ctx context.Context, options dagkv.ForwardOptions) iter.Seq2[dagkv.ForwardProgress, error] {
 	query := url.Values{"prefix": {options.Prefix}, "to": {options.To}, "follow": {strconv.FormatBool(options.Follow)}}
+	if options.Key != "" {
+		// A node that does not know the parameter must not take an empty prefix for all keys.
+		if query.Set("key", options.Key); options.Prefix == "" {
+			query.Del("prefix")
+		}
+	}
 	return readLines(ctx, c, call{method: http.MethodPost, path: "/v1/forward", query: query}, protocol.DecodeLines[dagkv.ForwardProgress])
 }

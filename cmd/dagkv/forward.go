@@ -25,14 +25,15 @@ of the destination. The source does not change. After any interruption, run the 
 	}
 	var options dagkv.ForwardOptions
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "copy the keys that start with this `prefix`")
+	command.Flags().StringVar(&options.Key, "key", "", "copy this `key` and those that start with it and a slash, instead of a prefix")
 	command.Flags().StringVar(&options.To, "to", "", "`name` of the destination dataset")
 	command.Flags().BoolVar(&options.Follow, "follow", true, "go on with later edits, also across a restart of the node")
 	copiesAll := command.Flags().Bool("all", false, "copy all keys, instead of a prefix")
 	requireFlags(command, "to")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		// An unset shell variable would otherwise give every key to the devices of the destination.
-		if (options.Prefix == "") != *copiesAll {
-			return errors.New("pass either a --prefix that is not empty, or --all")
+		if (options.Prefix+options.Key == "") != *copiesAll {
+			return errors.New("pass either a --prefix that is not empty, or --all, or a --key")
 		}
 		printer := &forwardPrinter{session: session, options: options}
 		err := printer.printProgress(ctx, session.Client)

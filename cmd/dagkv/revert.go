@@ -17,8 +17,8 @@ func newRevertCommand() *cobra.Command {
 		Use:   "revert --author NAME --since TIME",
 		Short: "Undo the writes of one device",
 		Long: `Write back the values that a device's writes superseded, and delete the keys that they created.
-Each key is listed as restored, deleted or unchanged, or as skipped: edited later by another device, pruned from this node's history,
-or ambiguous, if an earlier release may have written it before --since. The exit status is 1 if a key is pruned or ambiguous, since it keeps the device's value.`,
+Each key is listed as restored, deleted or unchanged, or as skipped: edited later by another device, pruned from this node's history
+or forwarded without it, or ambiguous, if an earlier release may have written it before --since. The exit status is 1 if a key is pruned or ambiguous, since it keeps the device's value.`,
 		Example: "  dagkv revert --author tablet-17 --since 2h --dry-run",
 		Args:    requireArguments(0, 0),
 	}
@@ -52,7 +52,9 @@ or ambiguous, if an earlier release may have written it before --since. The exit
 		err = session.output.Flush()
 		fmt.Fprintln(os.Stderr, summary)
 		if err == nil && counts[dagkv.RevertPruned] > 0 {
-			return fmt.Errorf("%d keys keep the values of %s; repeat the revert on a relay with complete history", counts[dagkv.RevertPruned], selection.Author)
+			return fmt.Errorf("%d keys keep the values of %s; repeat the revert on a relay with complete history, "+
+				"or, for writes that were forwarded from another dataset, run it in that dataset and forward the keys again",
+				counts[dagkv.RevertPruned], selection.Author)
 		}
 		if count := counts[dagkv.RevertAmbiguous]; err == nil && count > 0 {
 			return fmt.Errorf("%d keys keep the values of %s, which may precede --since; check them with dagkv history, or use an earlier --since", count, selection.Author)

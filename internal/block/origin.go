@@ -44,6 +44,12 @@ func DecodeOrigin(encoded *[OriginBytes]byte) *Origin {
 // IsCarrier reports whether b repeats the operations of another block under their original versions.
 func (b *Block) IsCarrier() bool { return b.Origin != nil }
 
+// MayBeForwarded reports whether b is a carrier without an origin dot, as a forwarder writes. Its operations may then supersede
+// other versions than those of its original, and its time may be that of a raised version.
+func (b *Block) MayBeForwarded() bool {
+	return b.IsCarrier() && b.Origin.Dot.IsLegacy() && !b.Origin.IsAncestor
+}
+
 // GetOriginalDot returns the dot of the block that has first written the versions of b.
 func (b *Block) GetOriginalDot() Dot {
 	if b.Origin != nil {

@@ -154,6 +154,28 @@ func (d *Document) GetLastEditTime() uint64 {
 	return d.lastEdits[0].time
 }
 
+// GetLastWriter returns the writer of the patch that wrote the parsed version, or 0 for a value that was put.
+func (d *Document) GetLastWriter() uint64 {
+	if len(d.lastEdits) == 0 {
+		return 0
+	}
+	return d.lastEdits[0].writer
+}
+
+// ListWritersSince returns the set of the writers of the entries, visible or not, whose times are at least minTime.
+func (d *Document) ListWritersSince(minTime uint64) map[uint64]bool {
+	writers := make(map[uint64]bool)
+	for _, member := range d.members.All() {
+		member.containsEntry(func(e *entry) bool {
+			if e.dot.writer > 0 && e.dot.time >= minTime {
+				writers[e.dot.writer] = true
+			}
+			return false
+		})
+	}
+	return writers
+}
+
 // GetOrigin returns the origin of d.
 func (d *Document) GetOrigin() Origin { return d.origin }
 

@@ -107,13 +107,13 @@ func (s *Server) handleAddStatements(x *exchange, body []byte) error {
 
 func (s *Server) handleForward(x *exchange) error {
 	follows, err := x.parseBoolean("follow")
-	options := dagkv.ForwardOptions{Prefix: x.query.Get("prefix"), To: x.query.Get("to"), Follow: follows}
+	options := dagkv.ForwardOptions{Prefix: x.query.Get("prefix"), Key: x.query.Get("key"), To: x.query.Get("to"), Follow: follows}
 	switch {
 	case err != nil:
 		return err
-	case options.To == "" || !x.query.Has("prefix"):
+	case options.To == "" || !x.query.Has("prefix") && options.Key == "":
 		// A forgotten prefix would give every key to the devices of the destination, for good.
-		return protocol.Errorf(dagkv.ErrInvalid, `/v1/forward needs the query parameters "to" and "prefix"; an empty prefix selects all keys`)
+		return protocol.Errorf(dagkv.ErrInvalid, `/v1/forward needs the query parameters "to" and "prefix", or "to" and "key"; an empty prefix selects all keys`)
 	case !x.authorization.Covers(options.To):
 		return newUncoveredError(x.authorization.Token, options.To)
 	}

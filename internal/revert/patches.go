@@ -105,6 +105,7 @@ func (d *documentReverter) undoPatches() error {
 	d.walk.Start(d.table.Store, d.key, d.live)
 	d.walk.AddPending(d.heads)
 	var unselected []block.Version
+	hasForwarded := false
 	for len(d.walk.Pending) > 0 {
 		version := d.walk.RemoveNext()
 		if !d.isSelected(d.options.Author, api.ConvertBlockTime(version.Time)) {
@@ -112,8 +113,9 @@ func (d *documentReverter) undoPatches() error {
 			continue
 		}
 		step, err := d.readVersion(version)
-		switch {
+		switch hasForwarded = hasForwarded || step.IsForwarded; {
 		case err != nil:
+		case step.IsForwarded && d.isSelected(step.Author, step.WriteTime): // checkForwardedEdits finds those of its edits that remain.
 		case d.isSelected(step.Author, step.WriteTime):
 			err = d.undoVersion(step)
 		case !step.HasBlock && d.gapEnd > d.unselectedEnd:
@@ -135,6 +137,29 @@ func (d *documentReverter) undoPatches() error {
 		if d.parseVersion(&parsed, &step) {
 			d.reversion.Exclude(&parsed)
 		}
+	}
+	if hasForwarded {
+		return d.checkForwardedEdits(unselected)
+	}
+	return nil
+}
+
+// checkForwardedEdits fails if the document has an edit since options.Since whose writer has written none of the versions unselected.
+// A forwarded version has the edits of the versions that it had merged in its source, and their authors are unknown here.
+func (d *documentReverter) checkForwardedEdits(unselected []block.Version) error {
+	writers := d.reversion.Document.ListWritersSince(d.getSinceMillis())
+	var parsed document.Document
+	for i := 0; i < len(unselected) && len(writers) > 0; i++ {
+		step, err := d.readVersion(unselected[i])
+		if err != nil {
+			return err
+		}
+		if d.parseVersion(&parsed, &step) {
+			delete(writers, parsed.GetLastWriter())
+		}
+	}
+	if len(writers) > 0 {
+		return errHistoryPruned
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ const (
 	Unchanged Outcome = "unchanged"
 	// Edited means that the key is skipped, since later writes have superseded the selected ones.
 	Edited Outcome = "edited"
-	// Pruned means that the key is skipped, since this replica lacks a block on which the result depends.
+	// Pruned means that the key is skipped, since this replica lacks a block on which the result depends, as it does for the past of a forwarded version.
 	Pruned Outcome = "pruned"
 	// Ambiguous means that the key is skipped, since an earlier release may have made a selected write before Since, and raised its time.
 	Ambiguous Outcome = "ambiguous"
@@ -272,7 +272,7 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 		if operation.Purged || !isNew(index) && (r.gapEnd == 0 || r.isListed[string(operation.Key)]) {
 			continue
 		}
-		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) {
+		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) && !content.MayBeForwarded() {
 			r.extendChain(operation, content.GetVersion(index, &source.Hashes()[blockIndex]))
 		} else if err := r.addKey(operation.Key, len(r.keys) == listedCount); err != nil {
 			return err
@@ -487,12 +487,14 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 	return Restored, operation, nil
 }
 
-// checkSelected fails if a version whose writeTime is selected may have been written before Since.
+// checkSelected fails if a version whose writeTime is selected may have been written before Since, or if its predecessors are unknown.
 func (r *reverter) checkSelected(step keyhistory.Step) error {
 	if !step.HasBlock || r.hasMissedBlock(step.Position) {
 		return errHistoryPruned
 	} else if r.ambiguousPositions.Contains(step.Position) {
 		return errAmbiguousTime
+	} else if step.IsForwarded {
+		return errHistoryPruned
 	}
 	return nil
 }
@@ -509,5 +511,9 @@ func (r *reverter) readVersion(version block.Version) (keyhistory.Step, error) {
 	if err := r.checkCanceled(); err != nil {
 		return keyhistory.Step{}, err
 	}
-	return r.walk.ReadVersion(version)
+	step, err := r.walk.ReadVersion(version)
+	if err == nil {
+		err = r.walk.OmitForeignVersions(&step)
+	}
+	return step, err
 }
