@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
@@ -76,6 +77,10 @@ func revertAndReadKeys(t *testing.T, node *dagkv.Node, since time.Time) map[stri
 		versions := listLiveVersions(t, node, result.Key)
 		state := fmt.Sprint("deleted=", len(versions) == 0 || versions[0].Deleted)
 		for _, version := range versions {
+			// The stamps of a revert have a random writer and the time of the clock.
+			if parsed := new(document.Document); parsed.Parse(version.Value, 0) == nil && parsed.HasStamps() {
+				version.Value = parsed.EncodeValue()
+			}
 			state += string(version.Value)
 		}
 		reverted[result.Key] = revertedKey{result.Outcome, state}

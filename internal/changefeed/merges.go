@@ -62,7 +62,7 @@ func (f *changeFeed) removeStamps(ctx context.Context, operation *ChangeOperatio
 	parseValue := func() error {
 		var parsed document.Document
 		if isStamped = keyvalue.ParseStamped(&parsed, operation.Value); isStamped {
-			operation.Value, f.hasStampedValues = parsed.EncodeObject(), true
+			operation.Value, f.hasStampedValues = parsed.EncodeValue(), true
 		}
 		return nil
 	}

@@ -26,6 +26,7 @@ type Result struct {
 // isConditional says that the caller has read d: it may then lower ranks, and clears the conflicts of the leaves that it sets.
 func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, error) {
 	d.ensureResolved()
+	d.revertStamp = nil
 	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, Result: Result{ReplacedTime: d.origin.time}}
 	for _, addition := range patch.additions {
 		if err := a.addAmount(d, addition); err != nil {

@@ -19,7 +19,7 @@ type stampDecoder struct {
 	nodeCount int
 }
 
-var stampFieldNames = [...]string{"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks"}
+var stampFieldNames = [...]string{"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", revertStampName}
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
 func (d *Document) parseStamps(stamps []byte) (isValid bool) {
@@ -47,8 +47,7 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 		}
 		return !s.hasFailed
 	}
-	base := s.readTuple(getField("base"))
-	d.origin = Origin{s.readNumber(base[0], maxTime), s.readNumber(base[1], maxTime)}
+	d.origin, d.revertStamp = s.readOrigin(getField("base")), s.readRevertStamp(getField(revertStampName))
 	s.readWriters(getField("writers"), getField("last"))
 	var root entry
 	if getField("root") != nil {
@@ -108,6 +107,11 @@ func (s *stampDecoder) readNumber(text []byte, maximum uint64) uint64 {
 	number, err := strconv.ParseUint(string(text), 10, 64)
 	s.check(err == nil && number <= maximum)
 	return number
+}
+
+func (s *stampDecoder) readOrigin(array []byte) Origin {
+	tuple := s.readTuple(array)
+	return Origin{s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime)}
 }
 
 func (s *stampDecoder) readString(quoted []byte) []byte {

@@ -60,7 +60,8 @@ type Document struct {
 	members memberList
 	vector  versionVector
 	// lastEdits has the dot of the patch that wrote each merged version.
-	lastEdits []Dot
+	lastEdits   []Dot
+	revertStamp *RevertStamp
 	// hasStamps says that the parsed value has the member StampsName.
 	hasStamps bool
 	// isResolved says that the visible values and the conflicts follow from the entries. Merge leaves that to the next read.
@@ -186,14 +187,14 @@ func (d *Document) CountWriters() int { return len(d.vector.dots) }
 // A document without patches must have its ranks too.
 func (d *Document) IsUnchangedBy(value []byte) bool {
 	var other Document
-	if other.Parse(value, 0) != nil || !d.IsPatched() && !maps.Equal(d.ListRanks(), other.ListRanks()) {
+	if other.Parse(value, 0) != nil || !d.HasEditsToKeep() && !maps.Equal(d.ListRanks(), other.ListRanks()) {
 		return false
 	}
 	object := other.EncodeObject()
 	if other.hasStamps {
 		other.origin.checksum = computeChecksum(object)
 	}
-	return other.origin.checksum == d.origin.checksum && d.IsPatched() || areValuesEqual(object, d.EncodeObject())
+	return other.origin.checksum == d.origin.checksum && d.HasEditsToKeep() || areValuesEqual(object, d.EncodeObject())
 }
 
 // EncodeObject returns the visible JSON object, without its stamps.

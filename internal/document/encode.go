@@ -20,7 +20,8 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	if len(e.buffer) > len("{") {
 		e.appendText(",")
 	}
-	e.appendText(`"` + StampsName + `":{"base":[`).appendNumber(d.origin.time).appendText(",").appendNumber(d.origin.checksum).appendText("]")
+	e.appendText(`"` + StampsName + `":{`).appendRevertStamp(d.revertStamp)
+	e.appendText(`"base":[`).appendNumber(d.origin.time).appendText(",").appendNumber(d.origin.checksum).appendText("]")
 	e.appendLegacyStamps(&d.members)
 	e.appendWriters(d.lastEdits)
 	root := findRootStamp(&d.members)

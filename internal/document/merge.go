@@ -22,7 +22,7 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 	for _, dot := range other.vector.dots {
 		d.vector.addDot(dot)
 	}
-	d.lastEdits, d.isResolved = append(d.lastEdits, other.lastEdits...), false
+	d.lastEdits, d.isResolved, d.revertStamp = append(d.lastEdits, other.lastEdits...), false, nil
 	if countBytes(&d.members) > MaxMergedBytes {
 		return false, fmt.Errorf("%w: its concurrent versions have over %d bytes of members", ErrTooLarge, MaxMergedBytes)
 	}

@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"math/big"
 	"slices"
 )
 
@@ -12,6 +13,13 @@ type Reversion struct {
 	Document *Document
 	// isChanged says that an entry has been removed or restored.
 	isChanged bool
+	// formerBases has, for each undone edit that had set a leaf, the base that an addition would have had without it.
+	formerBases map[undoneSet]Dot
+}
+
+type undoneSet struct {
+	leaf *branch
+	dot  Dot
 }
 
 // IsChanged reports whether Undo has found an edit that is still part of the document.
@@ -19,6 +27,9 @@ func (r *Reversion) IsChanged() bool { return r.isChanged }
 
 // Undo removes the remaining entries that the version after has added to before, the merge of what it superseded, and restores those that they replaced.
 func (r *Reversion) Undo(after, before *Document) {
+	if before.ensureResolved(); r.formerBases == nil {
+		r.formerBases = make(map[undoneSet]Dot)
+	}
 	for _, member := range before.members.All() {
 		after.members.ensureMember(member.name, member.quotedName)
 	}
@@ -69,6 +80,9 @@ func (r *Reversion) undoNode(current, after, before *node, state undoState) undo
 			if state.hasWritten = true; b.findEntry(written, i) != nil {
 				b.removeEntries(written.isSameEdit)
 				state.hasUndone, state.undone, b.isReverted, r.isChanged = true, written.dot, true, true
+				if written.kind == kindSet {
+					r.formerBases[undoneSet{b, written.dot}] = beforeBranch.getCounterBase()
+				}
 			}
 		}
 	}
@@ -161,10 +175,46 @@ func (r *Reversion) Finish(dot Dot) error {
 		return nil
 	}
 	for _, member := range d.members.All() {
+		r.countAdditions(member, true)
 		rewriteReverted(member, dot)
 	}
 	d.resolve()
 	return d.recordEdit(dot)
+}
+
+// countAdditions adds the totals whose base is undone to the visible values of n and its descendants, where they would have counted without that base.
+func (r *Reversion) countAdditions(n *node, isTopLevel bool) {
+	b := n.branch
+	if b == nil {
+		return
+	}
+	for _, child := range b.children.All() {
+		r.countAdditions(child, false)
+	}
+	if !b.isReverted || !isInteger(n.value) && (n.isPresent() || !isTopLevel) {
+		return
+	}
+	var sum big.Int
+	if n.value != nil {
+		sum.SetString(string(n.value), 10)
+	}
+	for i := range b.entries {
+		if e := &b.entries[i]; e.kind == kindTotal && e.isConflict && !e.isOverridden && r.findFormerBase(b, e.base) == b.getCounterBase() {
+			e.isConflict, n.value = false, sum.Add(&sum, big.NewInt(e.getTotal())).Append(nil, 10)
+		}
+	}
+}
+
+// findFormerBase follows formerBases from base. Forged stamps may form a cycle.
+func (r *Reversion) findFormerBase(leaf *branch, base Dot) Dot {
+	for range len(r.formerBases) {
+		former, found := r.formerBases[undoneSet{leaf, base}]
+		if !found {
+			break
+		}
+		base = former
+	}
+	return base
 }
 
 // rewriteReverted reports whether it has rewritten n or a descendant.

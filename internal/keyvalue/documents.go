@@ -289,7 +289,7 @@ func MergeRecord(record *api.Record, merged *document.Document, live []store.Ent
 	if err != nil || !merged.HasStamps() {
 		return false, err
 	}
-	record.Value, record.Version = merged.EncodeObject(), api.CombineVersions(ListVersions(live))
+	record.Value, record.Version = merged.EncodeValue(), api.CombineVersions(ListVersions(live))
 	record.ConflictCount = merged.CountConflicts() + len(unmerged)
 	return true, nil
 }

@@ -206,7 +206,7 @@ func (t *Table) checkImportedRow(row *api.Operation, live []store.Entry) (isUnch
 		}
 		memorylimit.PaceAllocation(len(content.Value))
 		isStamped := ParseStamped(&parsed, content.Value)
-		isPatched = isPatched || isStamped && parsed.IsPatched()
+		isPatched = isPatched || isStamped && parsed.HasEditsToKeep()
 		switch {
 		case i > 0 || row.Delete:
 		case !isStamped && bytes.Equal(content.Value, row.Value):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/block"
@@ -25,18 +26,26 @@ type documentReverter struct {
 	heads []block.Version
 }
 
-// planDocument completes operation, whose Kept has the unselected live versions, for a key whose target is a JSON object.
-// It returns document.ErrNotDocument for another target, and document.ErrTooLarge if the versions do not merge.
-func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, target *keyhistory.Step) (Outcome, error) {
-	var merged document.Document
+// planDocument completes operation, whose Kept has the unselected live versions, for a key whose target is a JSON object. winner is the greatest of live.
+// It returns document.ErrNotDocument for another target, and document.ErrTooLarge if the versions do not merge, or a put does not fit with stamps.
+//
+// The result has the origin of target, so that late patches of that merge. After a selected put of an object it has the origin of that put instead,
+// since a late patch of it would otherwise win whole.
+func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, winner, target *keyhistory.Step) (Outcome, error) {
+	var merged, replaced document.Document
 	if err := merged.Parse(target.Value, target.BlockVersion.Time); err != nil {
 		return "", err
 	}
 	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
-	if err := d.mergeHeads(); err != nil {
+	stamp := &document.RevertStamp{Author: r.options.Author, SinceMillis: r.getSinceMillis(), FormerOrigin: d.origin}
+	stamp.IsRebased = r.isSelected(winner.Author, winner.WriteTime) && !winner.Deleted &&
+		replaced.Parse(winner.Value, winner.BlockVersion.Time) == nil && !d.origin.Matches(replaced.GetOrigin())
+	isPlainTarget := !merged.HasStamps()
+	if stamp.IsRebased && isPlainTarget && len(live) == 1 {
+		d.heads = []block.Version{target.BlockVersion} // No unselected patch builds on it, since that would be the target.
+	} else if err := d.mergeHeads(); err != nil {
 		return "", err
-	}
-	if err := d.undoPatches(); err != nil {
+	} else if err := d.undoPatches(); err != nil {
 		return "", err
 	}
 	kept := slices.DeleteFunc(slices.Clone(operation.Kept), func(version block.Version) bool { return slices.Contains(d.heads, version) })
@@ -46,13 +55,30 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 		}
 		return Unchanged, nil
 	}
-	err := d.reversion.Finish(merged.NextDot(document.Dot{}, time.Now().UnixMilli()))
-	if err == nil {
+	stamp.RestoresPut = !merged.HasEditsToKeep()
+	value := target.Value
+	if !isPlainTarget {
+		value = nil
+		if earlier := merged.GetRevertStamp(); earlier != nil && !d.reversion.IsChanged() {
+			value = earlier.Text
+		}
+	}
+	dot := merged.NextDot(document.Dot{}, time.Now().UnixMilli())
+	err := d.reversion.Finish(dot)
+	if err == nil && stamp.IsRebased {
+		err = merged.Rebase(&replaced, dot)
+	}
+	if stamp.RestoresPut && value != nil && !bytes.Equal(value, merged.EncodeObject()) {
+		if stamp.Text = value; !utf8.Valid(value) {
+			return "", document.ErrNotDocument // Stamps cannot have the bytes of UTF-16.
+		}
+	}
+	if merged.SetRevertStamp(stamp); err == nil {
 		operation.Value, err = merged.EncodeStored(api.MaxValueBytes)
 	}
-	if errors.Is(err, document.ErrTooLarge) {
+	if errors.Is(err, document.ErrTooLarge) && (!stamp.RestoresPut || !isPlainTarget) {
 		// The reverted device may have filled the document on purpose. A put resets its writers, and keeps each unselected version as a conflict.
-		if operation.Value = merged.EncodeObject(); len(operation.Value) <= api.MaxValueBytes {
+		if operation.Value = merged.EncodeValue(); len(operation.Value) <= api.MaxValueBytes {
 			return Restored, nil
 		}
 	}

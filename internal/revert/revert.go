@@ -115,6 +115,8 @@ type reverter struct {
 	ambiguousPositions roaring64.Bitmap
 	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
 	unselectedEnd uint64
+	// redoneVersion is the result of findOutdatedRevert for the key that is planned.
+	redoneVersion block.Version
 }
 
 // writeChain stands for selected writes of one key that each supersede the previous one, so that planning reads only the last.
@@ -432,6 +434,20 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 	if r.walk.Store != replicaStore {
 		r.walk.Source = nil
 	}
+	outdated, since, err := r.findOutdatedRevert(key, live)
+	if err != nil {
+		return "", nil, err
+	}
+	if r.redoneVersion = outdated; outdated != (block.Version{}) {
+		defer func(requested time.Time) { r.options.Since, r.redoneVersion = requested, block.Version{} }(r.options.Since)
+		if since.Before(r.options.Since) {
+			r.options.Since = since // The writes that the earlier revert has undone stay undone.
+		}
+	}
+	return r.planVersions(key, live)
+}
+
+func (r *reverter) planVersions(key []byte, live []store.Entry) (Outcome, *store.Operation, error) {
 	walk, err := r.startWalk(key, live)
 	if err != nil {
 		return "", nil, err
@@ -445,6 +461,7 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 		}
 		if isPatched = isPatched || keyvalue.HasStamps(step.Value); i == 0 {
 			winner = step
+			winner.Value = bytes.Clone(step.Value)
 		}
 		if !r.isSelected(step.Author, step.WriteTime) {
 			operation.Kept = append(operation.Kept, entry.Version)
@@ -465,8 +482,11 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 	if err != nil {
 		return "", nil, err
 	}
-	if target.Value = bytes.Clone(target.Value); isPatched || keyvalue.HasStamps(target.Value) {
-		outcome, err := r.planDocument(operation, live, target)
+	// The versions that an earlier revert has kept as conflicts are no reason to write its value again.
+	isOnlyWinnerSelected := len(operation.Kept) == len(live)-1 && r.isSelected(winner.Author, winner.WriteTime) && !r.walk.IsLive(target.BlockVersion)
+	isUnchanged := (len(live) <= 1 || isOnlyWinnerSelected) && target.Deleted == winner.Deleted && bytes.Equal(target.Value, winner.Value)
+	if target.Value = bytes.Clone(target.Value); isPatched || !isUnchanged {
+		outcome, err := r.planDocument(operation, live, &winner, target)
 		if outcome == Restored && err == nil {
 			return outcome, operation, nil
 		} else if !errors.Is(err, document.ErrNotDocument) && !errors.Is(err, document.ErrTooLarge) {
@@ -477,7 +497,7 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 	switch {
 	case !isRevertible:
 		return Edited, nil, nil
-	case len(live) <= 1 && target.Deleted == winner.Deleted && bytes.Equal(target.Value, winner.Value):
+	case isUnchanged:
 		return Unchanged, nil, nil
 	case target.Deleted:
 		operation.Value, operation.Deleted = nil, true
@@ -489,11 +509,12 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 
 // checkSelected fails if a version whose writeTime is selected may have been written before Since, or if its predecessors are unknown.
 func (r *reverter) checkSelected(step keyhistory.Step) error {
-	if !step.HasBlock || r.hasMissedBlock(step.Position) {
+	switch {
+	case !step.HasBlock || r.hasMissedBlock(step.Position):
 		return errHistoryPruned
-	} else if r.ambiguousPositions.Contains(step.Position) {
+	case r.ambiguousPositions.Contains(step.Position):
 		return errAmbiguousTime
-	} else if step.IsForwarded {
+	case step.IsForwarded:
 		return errHistoryPruned
 	}
 	return nil
@@ -512,7 +533,7 @@ func (r *reverter) readVersion(version block.Version) (keyhistory.Step, error) {
 		return keyhistory.Step{}, err
 	}
 	step, err := r.walk.ReadVersion(version)
-	if err == nil {
+	if r.attributeRevert(&step); err == nil {
 		err = r.walk.OmitForeignVersions(&step)
 	}
 	return step, err

@@ -206,4 +206,12 @@ func (h *history) revertFaultyDevice() {
 	}
 	h.known[0][revert] = true
 	h.checkRead(0)
+	h.requireIdempotentRevert(FaultyDevice)
+}
+
+func (h *history) requireIdempotentRevert(author int) {
+	before := h.fleet.Read(0)
+	if h.fleet.Revert(0, author); !reflect.DeepEqual(h.fleet.Read(0), before) {
+		h.failf("a repeated revert has written %s after %s", formatRead(h.fleet.Read(0)), formatRead(before))
+	}
 }
