@@ -326,8 +326,9 @@ func TestForwardCopiesAttachments(t *testing.T) {
 	}
 	requireErrorIs(t, lastError, dagkv.ErrUnavailable)
 	expectPhoto(t, north, "north/early", early)
-	_, err := north.Get(t.Context(), "north/late")
-	requireErrorIs(t, err, dagkv.ErrNotFound)
+	_, err := north.OpenAttachment(t.Context(), "north/late")
+	requireErrorIs(t, err, dagkv.ErrUnavailable)
+	requireValue(t, north, "north/late", `"dagkv-attachment:`+files.ComputeRef(late).String()+`"`)
 	for progress, err := range relay.Forward(newTestContext(t), dagkv.ForwardOptions{Prefix: "north/", To: "north", Follow: true}) {
 		if requireNoError(t, err); progress.IsCopied {
 			break

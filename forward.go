@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/changefeed"
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/keyhistory"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -38,13 +39,16 @@ type ForwardProgress struct {
 	// KeyCount counts the keys that were compared, and VersionCount the versions that the destination lacked.
 	KeyCount     uint64 `json:"keys"`
 	VersionCount uint64 `json:"versions"`
-	// IsCopied says that the destination has all keys that this replica had at the start of the call.
+	// IsCopied says that the destination has all keys that this replica had at the start of the call, with their attachments.
 	IsCopied bool `json:"copied"`
+	// PendingKeyCount counts the keys whose versions are forwarded, and whose attachments have yet to reach this node. FirstPendingKey is the least one.
+	PendingKeyCount uint64 `json:"pending_keys,omitzero"`
+	FirstPendingKey string `json:"first_pending_key,omitzero"`
 }
 
 // Forward copies the live versions of the selected keys, tombstones included, into another dataset of this node. Each keeps its version, author
 // and time, and supersedes only versions of this dataset. So a late edit here merges or conflicts with those made there, as it would within one dataset.
-// A key that refers to an attachment is copied with the content, once a peer has that; without Follow, the call then ends with ErrUnavailable.
+// The content of an attachment follows its reference, once a peer has it; without Follow, content that no peer has ends the call with ErrUnavailable.
 // It keeps no state: after any interruption, a new call compares all keys, and writes what is missing. With Follow, it ends only with an error.
 func (n *Node) Forward(ctx context.Context, options ForwardOptions) iter.Seq2[ForwardProgress, error] {
 	return func(yield func(ForwardProgress, error) bool) {
@@ -66,9 +70,8 @@ type forwarder struct {
 	carrierBytes int
 	// walk reads the history of the source.
 	walk keyhistory.Walk
-	// pinned has the attachments of carriers. deferredKeys await theirs.
-	pinned       []pinnedContent
-	deferredKeys map[string]bool
+	// pendingRefs has, by key, the attachments that neither dataset of this node stores.
+	pendingRefs map[string][]files.Ref
 }
 
 type carrierKey struct {
@@ -89,8 +92,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 	if err := f.checkSelection(ctx); err != nil {
 		return err
 	}
-	f.deferredKeys = map[string]bool{}
-	defer f.endAttachments(false)
+	f.pendingRefs = map[string][]files.Ref{}
 	feedContext, cancelFeed := context.WithCancel(ctx)
 	defer cancelFeed()
 	// The feed starts before the copy, so that no edit falls between them.
@@ -124,7 +126,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 		}
 	}
 	changedKeys := map[string]bool{}
-	for change, err := range f.addRetries(cancelFeed, changes) {
+	for change, err := range f.addRetries(feedContext, cancelFeed, changes) {
 		if err != nil {
 			return err
 		}
@@ -140,7 +142,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 			clear(changedKeys)
 		}
 	}
-	return f.checkDeferredKeys()
+	return f.finishAttachments(ctx)
 }
 
 // checkSelection refuses a prefix that was probably meant as one key, since the tombstones of the other keys would delete their copies for good.
@@ -191,7 +193,7 @@ func listKeys(ctx context.Context, n *Node, prefix, startAfter string) (keys []s
 // forwardKeys takes ascending keys, and reports the progress once they are saved.
 func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isListed bool) error {
 	for _, key := range keys {
-		err := f.addKeyUnlessUnavailable(ctx, key)
+		err := f.addKey(ctx, key)
 		if err == nil && f.carrierBytes >= forwardBatchBytes {
 			err = f.commit(ctx)
 		}
@@ -202,7 +204,20 @@ func (f *forwarder) forwardKeys(ctx context.Context, keys []string, isListed boo
 	if err := f.commit(ctx); err != nil {
 		return err
 	}
-	f.progress.KeyCount, f.progress.IsCopied = f.progress.KeyCount+uint64(len(keys)), f.progress.IsCopied || isListed && len(f.deferredKeys) == 0
+	for _, key := range keys {
+		if err := f.copyAttachments(ctx, key); err != nil {
+			return fmt.Errorf("forward key %.64q: %w", key, err)
+		}
+	}
+	f.progress.KeyCount += uint64(len(keys))
+	return f.reportProgress(isListed)
+}
+
+func (f *forwarder) reportProgress(isListed bool) error {
+	f.progress.IsCopied = f.progress.IsCopied || isListed && len(f.pendingRefs) == 0
+	if f.progress.PendingKeyCount, f.progress.FirstPendingKey = uint64(len(f.pendingRefs)), ""; len(f.pendingRefs) > 0 {
+		f.progress.FirstPendingKey = slices.Min(slices.Collect(maps.Keys(f.pendingRefs)))
+	}
 	if !f.report(f.progress) {
 		return changefeed.ErrIterationStopped
 	}
@@ -240,8 +255,6 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 	})
 	if errors.Is(err, ErrNotFound) {
 		copies, err = f.copyPurgedTombstone(ctx, key, forwarded)
-	} else if err == nil {
-		err = f.copyAttachments(ctx, copies)
 	}
 	for i := 0; i < len(copies) && err == nil; i++ {
 		if err = f.addAncestors(ctx, copies[i]); err == nil {
@@ -303,7 +316,6 @@ func (f *forwarder) commit(ctx context.Context) error {
 	}
 	clear(f.carriers)
 	f.carrierBytes = 0
-	defer f.endAttachments(true)
 	return f.destination.gate.UseData(ctx, func() error {
 		// Only its history tells a version that was forwarded and overwritten long ago from a late edit.
 		if err := f.destination.requireHistory(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -132,4 +133,23 @@ func TestForwardOfAKeySelectsOnlyTheKeysBelowIt(t *testing.T) {
 	if actual, expected := fmt.Sprint(keys), "[orders/1 orders/1/photo orders/3 orders/3/photo]"; actual != expected {
 		t.Errorf("the destination has the keys %s, expected %s", actual, expected)
 	}
+}
+
+func TestForwardCopiesTheContentOfAReferenceThatTheDestinationHasPatched(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.open("relay", identity.RoleRelay)
+	north, photo := fleet.createDataset("north", relay), makePhoto(1, 200_000)
+	reference := `"dagkv-attachment:` + files.ComputeRef(photo).String() + `"`
+	patchDocument(t, relay, "north/order", `{"photo":`+reference+`}`, nil)
+	for progress, err := range relay.Forward(newTestContext(t), dagkv.ForwardOptions{Prefix: "north/", To: "north"}) {
+		if expected := (dagkv.ForwardProgress{KeyCount: 1, VersionCount: 1, PendingKeyCount: 1, FirstPendingKey: "north/order"}); progress != expected {
+			t.Fatalf("the progress is %+v with the error %v, expected %+v", progress, err, expected)
+		}
+		break
+	}
+	patchDocument(t, north, "north/order", `{"status":"completed"}`, nil)
+	putPhoto(t, relay, "upload", photo)
+	forwardOnce(t, relay)
+	putValue(t, north, "photo", reference)
+	expectPhoto(t, north, "photo", photo)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -83,13 +84,19 @@ func (p *forwardPrinter) printProgress(ctx context.Context, node *client.Client)
 		switch {
 		case progress.IsCopied && !printed.IsCopied:
 			format = "copied: %d keys compared, %d versions written"
+		case !progress.IsCopied && progress.PendingKeyCount > 0 && printed.PendingKeyCount == 0:
 		case progress == printed || time.Since(printTime) < forwardReportInterval:
 			continue
 		case progress.IsCopied:
 			format = "following: %d keys compared, %d versions written"
 		}
+		line := fmt.Sprintf(format, progress.KeyCount, progress.VersionCount)
+		if progress.PendingKeyCount > 0 {
+			line += fmt.Sprintf("; keys whose attachments are not uploaded yet: %d, such as %s (if the device is lost, remove the reference in the source)",
+				progress.PendingKeyCount, escapeText(progress.FirstPendingKey))
+		}
 		printed, printTime = progress, time.Now()
-		if p.outputError = errors.Join(p.session.output.printResult(progress, format, progress.KeyCount, progress.VersionCount), p.session.output.Flush()); p.outputError != nil {
+		if p.outputError = errors.Join(p.session.output.printResult(progress, "%s", line), p.session.output.Flush()); p.outputError != nil {
 			return p.outputError
 		}
 	}
