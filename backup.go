@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/revocation"
@@ -108,8 +109,13 @@ func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error
 			backup.SetRelayOrigin()
 		}
 		// The content of each reference in the backup was stored before it.
-		if err = n.gate.Attachments.LinkFiles(layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err == nil {
+		if err = n.gate.Attachments.LinkCheckedFiles(ctx, layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err == nil {
 			err = backup.ListLinks() // An erasure of the dataset removes the links, but waits for this call.
+		}
+		if errors.Is(err, files.ErrDamaged) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		} else if errors.Is(err, files.ErrUnavailable) {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		if err != nil {
 			return errors.Join(err, backup.Close())

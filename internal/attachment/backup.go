@@ -17,9 +17,6 @@ import (
 // backupCopyTimeout is how long a relay's backup waits for the files that it can fetch from a connected relay.
 const backupCopyTimeout = time.Minute
 
-// LinkFiles is LinkCheckedFiles until the service ends.
-func (s *Service) LinkFiles(links layout.Directory) error { return s.LinkCheckedFiles(s.ctx, links) }
-
 // LinkCheckedFiles adds what a backup needs to the subdirectories of links: the pinned files, and on a relay all the others. It hashes each one.
 // An earlier backup may have the last copy of a file. So the error wraps files.ErrDamaged while a referenced one is damaged or lost,
 // and files.ErrUnavailable while a relay lacks what a connected relay has.
