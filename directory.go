@@ -80,20 +80,14 @@ func checkNewDirectory(directory, credentialsFile string) error {
 	return err
 }
 
-// claimSubdirectories refuses another program's "log" or "index", which the store would take for
-// damage and remove. It then makes the subdirectories private, since a copy may have widened their modes.
+// claimSubdirectories refuses the files of another program that the node would remove. It then makes the subdirectories
+// private, since a copy may have widened their modes.
 func claimSubdirectories(directory string) error {
-	foreignNames, err := listForeignEntries(directory)
-	if err != nil {
+	if err := checkReservedEntries(layout.Directory{FS: fileutil.Disk, Path: directory}); err != nil {
 		return err
 	}
 	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, cutDirectoryName, watermark.DirectoryName, control.DirectoryName,
 		indexDirectoryName, layout.PinnedDirectoryName, layout.AttachmentDirectoryName)
-	for _, name := range foreignNames {
-		if slices.Contains(names, strings.ToLower(name)) {
-			return fmt.Errorf("%w: %s is not part of a dagkv replica; use an empty directory", ErrDirectoryNotEmpty, filepath.Join(directory, name))
-		}
-	}
 	for _, name := range names {
 		fileutil.RestrictMode(filepath.Join(directory, name), 0o700)
 	}

@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 func TestForeignFilesAreRefusedAndKept(t *testing.T) {
@@ -31,6 +33,56 @@ func TestForeignFilesAreRefusedAndKept(t *testing.T) {
 		}
 		if content, err := os.ReadFile(path); string(content) != "content" {
 			t.Errorf("%s has %q, %v, expected its original content", name, content, err)
+		}
+	}
+}
+
+func TestFirstStartRefusesForeignFilesUnderNewNames(t *testing.T) {
+	credentialsFile := newTestFleet(t).authority.Enroll(t, "relay", identity.RoleRelay)
+	var names []string
+	// The formats are newest first, and the last one is a new directory. Each also lacks the names of the previous ones.
+	for _, test := range []struct{ format, names string }{
+		{"dagkv store 4.2 00000000\n", "layers cuts"},
+		{"dagkv store 3\n", "indexes datasets attachments pinned journal control own-staged store-1"},
+		{"dagkv store 2\n", "edits values unreadable staged-copy kept-copy index.1"},
+		{"dagkv store 1\n", "copies watermark"},
+		{"", "partial " + strings.Join(layout.ListDirectoryNames(), " ")},
+	} {
+		names = append(names, strings.Fields(test.names)...)
+		for _, name := range names {
+			directory := t.TempDir()
+			path, formatPath := filepath.Join(directory, name, "photos", "fan.jpg"), filepath.Join(directory, "FORMAT")
+			requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)))
+			if test.format != "" {
+				requireNoError(t, os.WriteFile(formatPath, []byte(test.format), 0o600))
+			}
+			_, err := dagkv.Open(dagkv.Options{DataDirectory: directory, CredentialsFile: credentialsFile, DisableDiscovery: true, DisableMDNS: true})
+			if !errors.Is(err, dagkv.ErrDirectoryNotEmpty) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("Open of the format %q beside %s = %v, expected ErrDirectoryNotEmpty", test.format, name, err)
+			}
+			if text, _ := os.ReadFile(formatPath); string(text) != test.format {
+				t.Errorf("FORMAT has %q, expected %q", text, test.format)
+			}
+		}
+	}
+}
+
+func TestErasureOfTheDefaultDatasetKeepsForeignFiles(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	directory := fleet.options["tablet"].DataDirectory
+	foreignNames, ownNames := []string{"log.1", "log.tmp", "store-", "journal.2027"}, []string{"edits.replaced", "edits.1", "edits.1.replaced", "edits.2"}
+	for _, name := range slices.Concat(foreignNames, ownNames) {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+	fleet.createDataset(dagkv.DefaultDataset, relay)
+	waitForDatasets(t, tablet, "")
+	requireNoError(t, tablet.Close())
+	names := listEntries(t, directory)
+	for _, name := range slices.Concat(foreignNames, ownNames) {
+		if isKept := slices.Contains(names, name); isKept != slices.Contains(foreignNames, name) {
+			t.Errorf("%s is kept: %t", name, isKept)
 		}
 	}
 }

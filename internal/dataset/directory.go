@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 const (
@@ -119,16 +120,20 @@ func (d Directory) ResumeDefaultErasure() error {
 	return d.Root.Sync()
 }
 
-// isReplicaEntry also matches a replacement of an unreadable directory, which has a suffix after a dot.
+// isReplicaEntry also matches a temporary file, and the replacements NAME.1, NAME.2 and so on of an unreadable directory, with their markers.
+// Without the marker of NAME, such an entry belongs to another program, as a rotated log.1 does.
 func (d Directory) isReplicaEntry(name string) bool {
-	stem, suffix, _ := strings.Cut(strings.TrimSuffix(name, ".replaced"), ".")
-	if name == layout.BackupDirectoryName || strings.HasPrefix(name, layout.BackupDirectoryName+".") {
-		return true
+	isNumber := func(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+	stem, isMarker := strings.CutSuffix(name, recovery.ReplacedSuffix)
+	if index := strings.LastIndexByte(stem, '.'); index >= 0 && isNumber(stem[index+1:]) {
+		stem = stem[:index]
+		if isReplaced, err := d.Root.Contains(stem + recovery.ReplacedSuffix); !isReplaced && !isMarker && err == nil {
+			return false
+		}
 	}
-	isNumber := func(text string) bool { return strings.Trim(text, "0123456789") == "" }
 	number, isStore := strings.CutPrefix(stem, layout.StoreDirectoryPrefix)
-	return stem != layout.NetworkDirectoryName && (isNumber(suffix) || suffix == "tmp") &&
-		(isStore && isNumber(number) || slices.Contains(slices.Concat(layout.ListDirectoryNames(), layout.ListFileNames(), d.OtherEntries), stem))
+	return isStore && isNumber(number) || slices.Contains(layout.ListFileNames(), strings.TrimSuffix(stem, ".tmp")) ||
+		stem != layout.NetworkDirectoryName && slices.Contains(slices.Concat(layout.ListDirectoryNames(), d.OtherEntries), stem)
 }
 
 func removeEntries(directory layout.Directory, isRemoved func(name string) bool) error {
