@@ -149,6 +149,20 @@ func TestUnreplicatedWritesOfVersion1GetASecondCopy(t *testing.T) {
 	})
 }
 
+func TestUnreplicatedWritesOfVersion1AreNotPrunable(t *testing.T) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+		s, hasOriginals := openTestStore(t, makeTestOptions(loadDisk(), 1000)), !strings.HasSuffix(t.Name(), "pruned")
+		for range 2 {
+			s.settle()
+			// The unreplicated blocks are the carriers, which follow their originals.
+			if end, first := s.View().Replication.ReplicatedEnd, expected.view.Replication.Unreplicated[0].First; (end < first) != hasOriginals {
+				t.Fatalf("ReplicatedEnd = %d before unreplicated blocks at %d, and hasOriginals = %t", end, first, hasOriginals)
+			}
+			s.reopen()
+		}
+	})
+}
+
 func TestPrunedStoreMergesNoBlockOfVersion1Again(t *testing.T) {
 	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, _ replicaContent) {
 		s, source := openTestStore(t, makeTestOptions(loadDisk(), 1000)), openTestStore(t, makeTestOptions(loadDisk(), 1000))

@@ -53,6 +53,7 @@ func (s *Store) locateUnreplicated(view *View) Replication {
 		return r
 	}
 	var run journal.Run
+	var hasOriginals bool
 	for _, span := range slices.Backward(view.localSpans) {
 		if run.GetWriter() != span.Last.Writer {
 			run, _ = s.journal.FindRun(span.Last.Writer)
@@ -61,6 +62,7 @@ func (s *Store) locateUnreplicated(view *View) Replication {
 		if run.GetWriter() == 0 || number <= r.PeerNumber {
 			break
 		}
+		hasOriginals = hasOriginals || run.Originals.CarrierCount > 0 && run.Base+run.Originals.CarrierCount > r.PeerNumber
 		span.First = span.End - min(span.Len(), number-r.PeerNumber)
 		if last := len(r.Unreplicated) - 1; last >= 0 && r.Unreplicated[last].First == span.End {
 			r.Unreplicated[last].First = span.First
@@ -69,8 +71,8 @@ func (s *Store) locateUnreplicated(view *View) Replication {
 		}
 	}
 	slices.Reverse(r.Unreplicated)
-	// A peer needs the blocks of a carried run too, since they are ancestors of the carriers.
-	if r.CountPositions() < r.LastNumber-r.PeerNumber-r.UnmergedCount {
+	// A peer needs the blocks of a carried run too, and the originals of format 1, since they are ancestors of the carriers.
+	if hasOriginals || r.CountPositions() < r.LastNumber-r.PeerNumber-r.UnmergedCount {
 		r.ReplicatedEnd = 0
 	} else if len(r.Unreplicated) > 0 {
 		r.ReplicatedEnd = r.Unreplicated[0].First
