@@ -99,6 +99,9 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		if !swept && err == nil {
 			err = s.removeStagedCopies()
 		}
+		if !swept && err == nil {
+			swept, err = s.refillStagedCopies()
+		}
 		return err
 	})
 	err = errors.Join(err, s.maintainDamage(), s.index.Sync())

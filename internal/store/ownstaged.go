@@ -12,7 +12,18 @@ import (
 
 // A wiped or restored device fetches its own writes back, so the journal lacks them. While those are staged, the device passes them to no peer,
 // and their sender may be gone. So they have a second copy, which a rebuild reads.
-// It yields to a low disk, which needs its space to fetch and merge their ancestors.
+// It yields to a low disk, which needs its space to fetch and merge their ancestors, and is written again once there is room.
+
+// stagedCopyRefill is the progress of refillStagedCopies. Store.commitMutex guards it.
+type stagedCopyRefill struct {
+	// cursor is that of ReadStaged. isComplete says that the copies are known to have no mark of being incomplete.
+	cursor     uint64
+	isComplete bool
+	// areRemoved says that only that mark is left.
+	areRemoved bool
+	// minAvailableBytes is the free space from which another attempt may get further than the last one.
+	minAvailableBytes int64
+}
 
 func (s *Store) getStagedCopies() staging.Copies {
 	return staging.Copies{Directory: s.storeDirectory.GetChild(layout.OwnStagedDirectoryName)}
@@ -28,23 +39,68 @@ func (s *Store) copyOwnStaged(p *pack.Pack) error {
 	if own == nil || err != nil {
 		return err
 	}
+	s.own.lacksStagedCopies, s.space.stagedCopies.areRemoved = false, false
 	if s.MeasureSpace().Subtract(2*int64(len(own.Payload))).GetLevel() > SpaceAmple {
 		s.background.requestMaintenance()
+		s.postponeStagedCopies()
 		return nil
 	}
-	s.own.lacksStagedCopies = false
 	if err := s.getStagedCopies().Add(own); err != nil && !recovery.IsBadSector(err) {
 		return s.reportFailure(fmt.Errorf("copy the staged writes of this device: %w", err))
 	}
 	return nil
 }
 
+// postponeStagedCopies records that a block lacks its copy, until the free space has grown. The caller holds commitMutex.
+func (s *Store) postponeStagedCopies() {
+	_ = s.getStagedCopies().MarkIncomplete() // A disk that refuses an empty file must still stage the block, which is then its only copy.
+	space := s.MeasureSpace()
+	s.space.stagedCopies = stagedCopyRefill{minAvailableBytes: space.AvailableBytes + space.ReserveBytes/2}
+}
+
+// refillStagedCopies copies one staged pack if copies have yielded to a low disk, and reports whether there is more. The caller holds commitMutex.
+func (s *Store) refillStagedCopies() (more bool, err error) {
+	refill, space := &s.space.stagedCopies, s.GetSpace()
+	if refill.isComplete || s.own.lacksStagedCopies || s.latest.IsRestaging || space.GetLevel() > SpaceAmple || space.AvailableBytes < refill.minAvailableBytes {
+		return false, nil
+	}
+	// Without a readable mark, the copies stay as they are.
+	if isIncomplete, _ := s.getStagedCopies().IsIncomplete(); !isIncomplete {
+		*refill = stagedCopyRefill{isComplete: true}
+		return false, nil
+	}
+	refill.minAvailableBytes = 0
+	p, err := s.ReadStaged(&refill.cursor)
+	switch {
+	case err != nil:
+		return false, err
+	case p == nil:
+		return false, s.getStagedCopies().MarkComplete()
+	}
+	if err = s.copyOwnStaged(p); err != nil {
+		s.postponeStagedCopies()
+	}
+	return err == nil, err
+}
+
 // removeStagedCopies does so once no block is staged, or the disk is low. The caller holds commitMutex.
 func (s *Store) removeStagedCopies() error {
-	if s.own.lacksStagedCopies || (s.latest.StagedCount > 0 || s.latest.IsRestaging) && s.GetSpace().GetLevel() == SpaceAmple {
+	hasStaged := s.latest.StagedCount > 0 || s.latest.IsRestaging
+	if s.own.lacksStagedCopies || hasStaged && (s.space.stagedCopies.areRemoved || s.GetSpace().GetLevel() == SpaceAmple) {
 		return nil
 	}
 	exists, err := s.storeDirectory.Contains(layout.OwnStagedDirectoryName)
+	if exists && hasStaged {
+		s.postponeStagedCopies()
+		if err = s.Sync(); err == nil {
+			err = s.getStagedCopies().RemovePacks()
+		}
+		s.postponeStagedCopies() // The removal has raised the free space.
+		if s.space.stagedCopies.areRemoved = err == nil || recovery.IsBadSector(err); s.space.stagedCopies.areRemoved {
+			return nil
+		}
+		return err
+	}
 	if exists {
 		if err = s.Sync(); err == nil {
 			err = errors.Join(s.getStagedCopies().RemoveAll(), s.storeDirectory.Sync())

@@ -138,6 +138,31 @@ func TestDamagedPackLosesNoOwnStagedBlock(t *testing.T) {
 	}
 }
 
+func TestOwnStagedBlocksGetTheirCopyOnceTheDiskHasRoom(t *testing.T) {
+	const ampleBytes = 1 << 30
+	disk := &limitedDisk{vfs.NewMem(), ampleBytes}
+	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	lowBytes := uint64(s.MeasureSpace().ReserveBytes) + 1
+	for _, step := range []struct {
+		availableBytes uint64
+		isReopened     bool
+		expectedCount  int
+	}{{lowBytes, false, 0}, {ampleBytes, false, len(own)}, {lowBytes, true, 0}, {ampleBytes, true, len(own)}} {
+		if disk.availableBytes = step.availableBytes; step.isReopened {
+			s.reopen()
+		}
+		s.MeasureSpace()
+		s.settle()
+		var count int
+		if requireNoError(t, s.getStagedCopies().Visit(func(p *pack.Pack) error { count += p.Len(); return nil })); count != step.expectedCount {
+			t.Fatalf("step %+v leaves copies of %d blocks", step, count)
+		}
+	}
+	s.reopenWithDamagedTables()
+	s.settle()
+	s.requireExported(own)
+}
+
 func TestErasureRemovesTheCopiesOfMergedBlocks(t *testing.T) {
 	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
 	unreachable := h.add(t, block.Block{Time: 2, Operations: []block.Operation{{Key: []byte("parent")}}}, h.blocks[0].hash)

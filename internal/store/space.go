@@ -122,6 +122,7 @@ type spaceState struct {
 	copyMutex sync.Mutex
 	// failedMergeCount is the number of consecutive failed compactions of copyValuesOrCompact. copyMutex guards it.
 	failedMergeCount int
+	stagedCopies     stagedCopyRefill
 
 	// These belong to FreeDeadBytes. A compaction continues at compactionStart, unless that is nil.
 	estimatedAt, compactedAt time.Time

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,7 +14,11 @@ import (
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
-const checksumBytes = 8
+const (
+	checksumBytes = 8
+	// incompleteFileName is an empty file that exists while a block may lack its copy.
+	incompleteFileName = "INCOMPLETE"
+)
 
 // Copies is a second copy of the staged blocks that no peer may have any more. Each file is an XXH64 and a pack, and is named by that checksum.
 type Copies struct{ layout.Directory }
@@ -28,6 +33,37 @@ func (c Copies) Add(p *pack.Pack) error {
 	}
 	return fileutil.WriteFile(c.FS, c.Join(fmt.Sprintf("%016x", checksum)), content)
 }
+
+// MarkIncomplete durably records that a block has no copy.
+func (c Copies) MarkIncomplete() error {
+	if exists, err := c.IsIncomplete(); exists || err != nil {
+		return err
+	}
+	if err := c.Create(); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(c.FS, c.Join(incompleteFileName), nil)
+}
+
+// MarkComplete undoes MarkIncomplete. After a power loss, the caller only adds the same copies again.
+func (c Copies) MarkComplete() error { return c.FS.Remove(c.Join(incompleteFileName)) }
+
+// IsIncomplete reports whether MarkIncomplete is in force.
+func (c Copies) IsIncomplete() (bool, error) { return c.Contains(incompleteFileName) }
+
+// RemovePacks durably removes all copies, and keeps the mark of MarkIncomplete.
+func (c Copies) RemovePacks() error {
+	names, err := c.List()
+	if names = slices.DeleteFunc(names, isMark); len(names) == 0 {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, c.FS.Remove(c.Join(name)))
+	}
+	return errors.Join(err, c.Sync())
+}
+
+func isMark(name string) bool { return name == incompleteFileName }
 
 // Visit calls visit for each intact pack, decoded and in no particular order.
 func (c Copies) Visit(visit func(*pack.Pack) error) error {
@@ -63,6 +99,7 @@ func (c Copies) visitFiles(visit func(name string, p *pack.Pack) error) error {
 	if fileutil.IsUnreadable(err) {
 		return nil
 	}
+	names = slices.DeleteFunc(names, isMark)
 	for i := 0; i < len(names) && err == nil; i++ {
 		content, readError := fileutil.ReadFile(c.FS, c.Join(names[i]))
 		if readError != nil && !fileutil.IsUnreadable(readError) && !errors.Is(readError, fs.ErrNotExist) {
