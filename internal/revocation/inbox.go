@@ -3,6 +3,7 @@ package revocation
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -74,11 +75,12 @@ func (s *Store) loadInbox(isOnlySource bool) (damagedPaths []string, err error) 
 		return nil, err
 	}
 	var copies []inboxFile
-	hasOwnSigner, repairer := false, entryRepairer{s.config.Credentials, map[string][]byte{}}
+	hasSigner, hasOwnSigner, repairer := false, false, entryRepairer{s.config.Credentials, map[string][]byte{}}
 	for _, file := range files {
 		if !file.isUnreadable {
 			s.inboxPaths = append(s.inboxPaths, file.path)
 		}
+		hasSigner = hasSigner || file.name == SignerFileName
 		hasOwnSigner = hasOwnSigner || file.name == SignerFileName && string(file.content) == s.config.Credentials.FleetID()
 		isCopy := file.name == BackupFileName || file.name == copyFileName
 		if isCopy {
@@ -96,6 +98,13 @@ func (s *Store) loadInbox(isOnlySource bool) (damagedPaths []string, err error) 
 		s.addForeign(unverified)
 	}
 	isComplete, err := s.loadCopies(copies, hasOwnSigner, repairer)
+	// Store formats 1 and 2 have one copy, without a checksum or a signer. If no entry verifies, only the operator can tell damage from a new CA.
+	isAmbiguous := len(copies) == 1 && !hasSigner && s.config.IsUpgrade && isComplete && len(s.Set.List()) == 0
+	if isAmbiguous && isOnlySource && err == nil && s.config.Credentials.Role == identity.RoleRelay {
+		return nil, fmt.Errorf("no revocation in %s has a valid signature, so this relay could admit a revoked device; if the fleet has changed its CA, create the empty file %s, "+
+			"and otherwise delete the first file, start the relay and repeat \"dagkv fleet revoke\" for each name in revoked.txt",
+			copies[0].path, s.config.FS.PathJoin(s.config.InboxDirectories[0], SignerFileName))
+	}
 	for _, file := range copies {
 		if !isComplete && isOnlySource {
 			damagedPaths = append(damagedPaths, file.path)

@@ -56,6 +56,16 @@ func TestRelayRefusesARestoredRevocationWithTwoWrongCharacters(t *testing.T) {
 	n.requireRefusal()
 }
 
+func TestUpgradeOfARelayWithoutAValidRevocationAsksForTheCause(t *testing.T) {
+	n := newTestNode(t, identity.RoleRelay)
+	n.config.IsUpgrade = true
+	n.writeRevocationWithTwoWrongCharacters()
+	n.requireRefusal()
+	// The operator says that the CA has changed.
+	n.writeFile("/network/"+SignerFileName, nil)
+	n.requireRevocationFromAPeer()
+}
+
 func TestUpgradeWithoutAValidRevocationReportsThem(t *testing.T) {
 	n := newTestNode(t, identity.RoleRelay)
 	n.writeRevocationWithTwoWrongCharacters()

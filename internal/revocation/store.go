@@ -29,7 +29,9 @@ type Config struct {
 	ControlDirectory string
 	// InboxDirectories may have revocations outside the control file. The first one exists and is writable.
 	InboxDirectories []string
-	Logger           *slog.Logger
+	// IsUpgrade says that an earlier release may have written the inbox in place. That of a backup had a checksum.
+	IsUpgrade bool
+	Logger    *slog.Logger
 }
 
 // Store has the revocations of the node's CA in Set. It also keeps those of other CAs, for a start with their credentials.

@@ -1,6 +1,6 @@
 # An upgrade dropped a revocation with two wrong characters
 
-**Found by** a model, as a limit of [the repair of one character](upgrade-drops-damaged-revocation.md). The upgraded relay admitted the revoked device. It is open.
+**Found by** a model, as a limit of [the repair of one character](upgrade-drops-damaged-revocation.md). The upgraded relay admitted the revoked device. It is fixed for relays.
 
 **Cause.** Earlier releases save nothing that names the CA of their revocations, so a single invalid entry counted as another CA's.
 
@@ -8,7 +8,12 @@
 
 That also [refused intact data](restore-after-new-ca-refuses-start.md), and was undone.
 
-**Still open.** These designs were rejected without being built:
+**Fix.** A relay refuses to upgrade a directory of the first two releases in which no entry verifies. Its error gives the step for each cause: an empty file `network/signer` confirms a new CA.
+A restored backup is exempt, which the failed attempt lacked: its entries were verified when it was taken, and its checksum covers them.
+
+**Cost.** A relay of those releases that has only revocations of an earlier CA needs that one step.
+
+**Still open on a tablet,** which logs a warning. These designs were rejected without being built:
 
 - Repairing two characters takes about 22 million signature checks, and each upgrade with a change of CA would pay for all of them.
 - The CA's certificate has no creation time, and an Ed25519 signature does not reveal its public key.
@@ -16,4 +21,4 @@ That also [refused intact data](restore-after-new-ca-refuses-start.md), and was 
 - Enforcing the unverified name locks out a device that the new CA has enrolled under it, or one that a damaged name matches.
 - Refusing a tablet's start strands its writes.
 
-**Test.** `TestKnownFaultUpgradeDropsARevocationWithTwoWrongCharacters`.
+**Tests.** `TestUpgradeOfARelayWithoutAValidRevocationAsksForTheCause` and `upgrade_admits_device_of_damaged_revocation`.
