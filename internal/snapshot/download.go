@@ -74,6 +74,8 @@ type progress struct {
 	LastNumber int
 	// SenderName is the peer with which the download continues after a restart, or empty.
 	SenderName string `json:",omitempty"`
+	// Log identifies the destination's log at the last Save. The chunks may omit whatever that had.
+	Log logIdentity `json:",omitzero"`
 }
 
 // keyRange has the state of the target of pass number Pass. At 0 it has only the local state.
@@ -192,7 +194,7 @@ func (d *Download) allocateNumber() int {
 	return d.progress.LastNumber
 }
 
-// Resume opens the download in directory. Its error matches fs.ErrNotExist if there is none.
+// Resume opens the download in directory. Its error matches fs.ErrNotExist if there is none, or if destination has lost the log that it began on.
 // The caller removes the directory whenever destination's log has been rebuilt, which changes its positions.
 func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
 	content, err := fileutil.ReadFile(destination.WrapFS(fileSystem), fileSystem.PathJoin(directory, progressFileName))
@@ -202,6 +204,9 @@ func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Dow
 	d := newDownload(fileSystem, directory, destination)
 	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &d.progress) != nil || d.progress.Format != Format {
 		return nil, fmt.Errorf("%w: the saved download is damaged or has another format", fs.ErrNotExist)
+	}
+	if !d.hasSavedLog() {
+		return nil, fmt.Errorf("%w: the saved download belongs to another log", fs.ErrNotExist)
 	}
 	// A crash can come between the installation and the removal of the download.
 	// A failed lookup keeps the chunks, like one while the node runs. The caller repeats IsObsolete.
@@ -465,6 +470,7 @@ func (d *Download) Save() error {
 	if d.isSaved || d.progress.IsVerification {
 		return nil
 	}
+	d.progress.Log = identifyLog(d.destination.View())
 	body, err := json.Marshal(&d.progress)
 	numbers := []int{d.progress.ChunksFile}
 	for _, p := range d.progress.Passes {

@@ -69,6 +69,29 @@ func TestInstalledDownloadWithAnEarlierTargetIsNotResumed(t *testing.T) {
 	}
 }
 
+func TestDownloadIsResumedOnlyOnTheLogThatItBeganOn(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	source, receiver, other := openFounder(t, "source"), openReplica(t, "receiver", vfs.NewMem()), openReplica(t, "other", vfs.NewMem())
+	other.pull(source)
+	source.writeRandom(random, 10, 5)
+	receiver.pull(source)
+	source.writeRandom(random, 10, 5)
+	d := receiver.startDownload()
+	requireNoError(t, errors.Join(source.openSender().connect(d).run(), d.Save()))
+	for _, subject := range []string{"a shorter log", "a longer log with other blocks"} {
+		requireNoError(t, other.Sync())
+		if _, err := Resume(receiver.fs, downloadDirectory, other.Store); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Resume on %s = %v, expected fs.ErrNotExist", subject, err)
+		}
+		other.writeRandom(random, 10, 20)
+	}
+	receiver.writeRandom(random, 10, 5)
+	requireNoError(t, receiver.Sync())
+	_, err := Resume(receiver.fs, downloadDirectory, receiver.Store)
+	requireNoError(t, err)
+}
+
 func TestPartialKeyContinuesAfterItsBlocksHaveMerged(t *testing.T) {
 	t.Parallel()
 	source, receiver := openFounder(t, "source"), openReplica(t, "receiver", vfs.NewMem())
