@@ -56,6 +56,9 @@ func (h *SavedHeads) EndSession(peerID uint64, heads []block.Ref) {
 	}
 }
 
+// ListOpenSessions returns the incarnations whose sessions have not ended. The caller must not modify the result.
+func (h *SavedHeads) ListOpenSessions() []uint64 { return h.openPeerIDs }
+
 // EndAllSessions takes the heads at a start, which equal those at the end of the previous run.
 func (h *SavedHeads) EndAllSessions(heads []block.Ref) {
 	for _, peerID := range h.openPeerIDs {

@@ -249,7 +249,10 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptRebuild(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), r.openLayerClient(now), config.FS.RemoveAll(config.FS.PathJoin(config.Directory, obsoleteCacheName))); err != nil {
+	if err := r.openLayerClient(now); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(config.FS.PathJoin(config.Directory, obsoleteCacheName))); err != nil {
 		return nil, err
 	}
 	_ = r.store.FindUndecidedCarriers()                // A full disk must not prevent a start, and a state merge finds them too.

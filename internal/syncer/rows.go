@@ -20,6 +20,8 @@ type rowDriver struct {
 	remover readiness.Remover
 	// endingCounts counts the ended sessions with each incarnation whose last blocks are not yet durable.
 	endingCounts map[uint64]int
+	// lateSessions are ended sessions that count as open in endingCounts, by incarnation.
+	lateSessions map[uint64]lateDelivery
 	// commits runs the work that needs durable blocks or rows.
 	commits commitQueue
 	// lastEndAt is when a session last ended.
@@ -38,6 +40,8 @@ type rowSession struct {
 	maySendBlocks atomic.Bool
 	// hasUnsavedRows says that a relay has yet to commit rows from the peer. Handle owns it.
 	hasUnsavedRows bool
+	// hasStaged says that the peer has delivered a block that was staged.
+	hasStaged atomic.Bool
 
 	// Replica.mutex guards the rest. exchange.Peer is set from the peer's hello on.
 	exchange readiness.RowExchange
@@ -63,15 +67,22 @@ func (s *Session) getRowPeer() readiness.Peer {
 func (s *Session) recordIncarnation(incarnationID uint64) {
 	previous := s.rows.exchange.Peer
 	s.rows.exchange.Peer, s.rows.needsEntry = readiness.Incarnation{Name: s.peer.Name, ID: incarnationID}, s.exchangesRows()
-	s.replica.recordSessionEnd(previous)
+	s.recordSessionEnd(previous)
 }
 
 // loadRows precedes the first saveRecord. A ready tablet without a valid record, as after an upgrade, may have shared blocks with any peer that it knows.
 func (r *Replica) loadRows() {
 	record, table, heads := &r.record.current, r.devices.table, store.ListRefs(r.store.View().Heads)
 	r.record.isUrgent, record.RunID = true, uint64(uint32(r.config.RunID^r.config.RunID>>32))
-	if record.SavedHeads.EndAllSessions(heads); r.config.IsRelay {
+	r.rows.endingCounts, r.rows.lateSessions = map[uint64]int{}, map[uint64]lateDelivery{}
+	if late := r.findPendingDelivery(); r.config.IsRelay {
 		record.SavedHeads = readiness.SavedHeads{}
+	} else if late == 0 {
+		record.SavedHeads.EndAllSessions(heads)
+	} else {
+		for _, peerID := range record.SavedHeads.ListOpenSessions() {
+			r.delaySessionEnd(peerID, late)
+		}
 	}
 	if r.adoptIncarnation() && !r.config.IsRelay && r.State() == StateReady {
 		record.IsReady = true
@@ -261,33 +272,36 @@ func (s *Session) saveReceivedRows() {
 func (s *Session) endExchange(now time.Time) {
 	r := s.replica
 	r.rows.lastEndAt = now
-	r.recordSessionEnd(s.rows.exchange.Peer)
+	s.recordSessionEnd(s.rows.exchange.Peer)
 	r.rows.remover.ResetBackoff(now)
 }
 
 // recordSessionEnd takes the incarnation of a session that has delivered its last block, or the zero value.
 // The session counts as open until the durable heads include all that it has delivered.
-func (r *Replica) recordSessionEnd(peer readiness.Incarnation) {
-	if peer.Name == "" {
-		return
+func (s *Session) recordSessionEnd(peer readiness.Incarnation) {
+	if r := s.replica; peer.Name != "" {
+		r.rows.endingCounts[peer.ID]++
+		r.delaySessionEnd(peer.ID, s.findLateDelivery())
+		r.finishSessionEnd(peer.ID)
 	}
-	if r.rows.endingCounts == nil {
-		r.rows.endingCounts = make(map[uint64]int)
-	}
-	r.rows.endingCounts[peer.ID]++
+}
+
+// finishSessionEnd takes back one of endingCounts once the blocks that are committed now are durable.
+func (r *Replica) finishSessionEnd(peerID uint64) {
 	r.rows.commits.add(r.store, func(view *store.View) {
-		if r.rows.endingCounts[peer.ID]--; r.rows.endingCounts[peer.ID] > 0 {
+		if r.rows.endingCounts[peerID]--; r.rows.endingCounts[peerID] > 0 {
 			return
 		}
-		delete(r.rows.endingCounts, peer.ID)
-		if !r.config.IsRelay && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.rows.exchange.Peer.Name != "" && s.rows.exchange.Peer.ID == peer.ID }) {
-			r.record.current.SavedHeads.EndSession(peer.ID, store.ListRefs(view.Heads))
+		delete(r.rows.endingCounts, peerID)
+		if !r.config.IsRelay && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.rows.exchange.Peer.Name != "" && s.rows.exchange.Peer.ID == peerID }) {
+			r.record.current.SavedHeads.EndSession(peerID, store.ListRefs(view.Heads))
 		}
 	})
 }
 
 // checkRows is the periodic work.
 func (r *Replica) checkRows(now time.Time) {
+	r.endLateSessions()
 	if r.sendChangedRows(); r.rows.remover.IsDue(now) && !r.hasIncompleteHeads() {
 		r.requestRemovals(now, r.store.View())
 	}

@@ -1,0 +1,41 @@
+package syncer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+func TestEntryOutlastsTheStagedBlocksOfItsSession(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart=", isRestarted), func(t *testing.T) {
+			t.Parallel()
+			network := newTestNetwork(t)
+			relay, other, author := network.addNode("relay", true), network.addNode("other", false), network.addNode("author", false)
+			reader := network.addCrashableNode("reader", false)
+			other.write("parent", 1)
+			author.copyLog(other)
+			author.write("order", 1)
+			author.SetFaults([]block.Hash{other.store.GetLatestView().Heads[0].Hash}, false)
+			network.connect(reader, author)
+			network.runUntil(10*time.Second, "the order is staged", func() bool { return reader.store.View().StagedCount > 0 })
+			if reader.disconnect(); isRestarted {
+				reader.restart()
+			}
+			hasEntry := func() bool { return slices.Contains(relay.listEntries(reader.name), author.name) }
+			network.connect(reader, relay)
+			if network.runFor(10 * time.Second); !hasEntry() {
+				t.Fatal("the entry for the author is removed while its order is staged")
+			}
+			network.connect(other, relay)
+			network.runUntil(2*time.Minute, "the entry is removed", func() bool { return !hasEntry() })
+			if !relay.hasKey("order/0") {
+				t.Error("the entry is removed before the relay has the order")
+			}
+		})
+	}
+}
