@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,8 +16,13 @@ import (
 type File struct {
 	store *Store
 	ref   Ref
-	file  vfs.File
+	// renameMutex is held for writing while rename replaces file, which only reads can run beside.
+	renameMutex sync.RWMutex
+	file        vfs.File
 }
+
+// errSharingViolation is how Windows refuses to rename an open file. A rename never returns that number elsewhere.
+const errSharingViolation = syscall.Errno(32)
 
 // Open opens a complete file, also a damaged one. The error wraps fs.ErrNotExist if there is none.
 func (s *Store) Open(ref Ref) (*File, error) {
@@ -23,20 +30,44 @@ func (s *Store) Open(ref Ref) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{s, ref, file}, nil
+	return &File{store: s, ref: ref, file: file}, nil
 }
 
 // Close releases the descriptor.
 func (f *File) Close() error { return f.file.Close() }
 
+// rename closes the file meanwhile if the system requires that. If it cannot open it again, later calls fail as on a closed file.
+func (f *File) rename(oldPath, newPath string) error {
+	fileSystem := f.store.fs
+	if err := fileSystem.Rename(oldPath, newPath); !errors.Is(err, errSharingViolation) {
+		return err
+	}
+	f.renameMutex.Lock()
+	defer f.renameMutex.Unlock()
+	_ = f.file.Close() // It is synced.
+	err := fileSystem.Rename(oldPath, newPath)
+	if err != nil {
+		newPath = oldPath
+	}
+	file, openError := fileSystem.OpenReadWrite(newPath, vfs.WriteCategoryUnspecified)
+	if openError == nil {
+		f.file = file
+	}
+	return errors.Join(err, openError)
+}
+
 // ReadAt reads the content without hashing it, for a format with checksums of its own.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.renameMutex.RLock()
+	defer f.renameMutex.RUnlock()
 	return io.NewSectionReader(f.file, 0, f.ref.Size).ReadAt(buffer, offset)
 }
 
 // readStored fills buffer from the stored file. A file that is too short is damaged.
 func (f *File) readStored(buffer []byte, offset int64) error {
+	f.renameMutex.RLock()
 	count, err := f.file.ReadAt(buffer, offset)
+	f.renameMutex.RUnlock()
 	switch {
 	case count == len(buffer):
 		return nil

@@ -154,7 +154,7 @@ func (p *partialFile) write(senderName string, offset int64, data []byte) (write
 func (p *partialFile) commit() error {
 	if path := p.store.GetPath(p.ref); !p.hasFinalName {
 		p.store.setFlaw(p.ref, flawUnsynced)
-		if err := p.store.fs.Rename(path+partialSuffix, path); err != nil {
+		if err := p.rename(path+partialSuffix, path); err != nil {
 			return err
 		}
 		p.hasFinalName = true

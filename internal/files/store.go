@@ -285,6 +285,10 @@ func (w *Writer) Commit() (Ref, error) {
 		_, w.err = w.file.WriteAt(w.builder.list, ref.Size)
 	}
 	if w.Sync() == nil {
+		// Windows does not rename an open file.
+		w.err, w.file = w.file.Close(), nil
+	}
+	if w.err == nil {
 		w.err = w.store.fs.Rename(w.path, w.store.GetPath(ref))
 	}
 	if w.err == nil {
@@ -300,8 +304,10 @@ func (w *Writer) Commit() (Ref, error) {
 // Abort discards the file, unless it is committed. It is idempotent.
 func (w *Writer) Abort() {
 	if w.file != nil {
-		_ = w.file.Close()            // The file is synced or unneeded.
-		_ = w.store.fs.Remove(w.path) // The next start tries again.
-		w.file, w.err = nil, fs.ErrClosed
+		_ = w.file.Close() // The file is unneeded.
 	}
+	if w.path != "" {
+		_ = w.store.fs.Remove(w.path) // The next start tries again.
+	}
+	w.path, w.file, w.err = "", nil, fs.ErrClosed
 }
