@@ -18,10 +18,14 @@ const IdentityFileName = "IDENTITY"
 
 type privateFS struct{ vfs.FS }
 
+// Create returns a file that supports WriteAt, which vfs.File promises only after OpenReadWrite.
 func (p privateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	defer RestrictMode(path, 0o600)
-	file, err := addDirectRetry(p.FS.Create(path, category))
-	return makeStallable(path, file, err)
+	file, err := p.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	_ = file.Close() // It is empty.
+	return p.OpenReadWrite(path, category)
 }
 
 func (p privateFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
