@@ -160,6 +160,11 @@ func ReadRevokedName(raw []byte) (string, bool) {
 	return string(raw[revocationHeaderBytes : len(raw)-ed25519.SignatureSize]), true
 }
 
+// PrecedesEnrolment reports whether the time in the binary form of a revocation is before the enrolment of c, without a check of the signature.
+func (c *Credentials) PrecedesEnrolment(raw []byte) bool {
+	return len(raw) >= revocationHeaderBytes && binary.BigEndian.Uint64(raw[1:]) < uint64(max(0, c.self.Load().getEnrolment().NotBefore.Unix()))
+}
+
 // SplitRevocations returns the unverified binary forms in PEM data.
 func SplitRevocations(data []byte) [][]byte { return DecodePEM(data, pemRevocation) }
 

@@ -98,8 +98,10 @@ func (s *Store) loadInbox(isOnlySource bool) (damagedPaths []string, err error) 
 		s.addForeign(unverified)
 	}
 	isComplete, err := s.loadCopies(copies, hasOwnSigner, repairer)
-	// Store formats 1 and 2 have one copy, without a checksum or a signer. If no entry verifies, only the operator can tell damage from a new CA.
-	isAmbiguous := len(copies) == 1 && !hasSigner && s.config.IsUpgrade && isComplete && len(s.Set.List()) == 0
+	// Store formats 1 and 2 have one copy, without a checksum or a signer. A new CA enrols every device again, so its predecessor's
+	// entries are normally older than that. If no entry verifies and one is not, only the operator can tell damage from a new CA.
+	isAmbiguous := len(copies) == 1 && !hasSigner && s.config.IsUpgrade && isComplete && len(s.Set.List()) == 0 &&
+		slices.ContainsFunc(s.foreign, func(raw []byte) bool { return !s.config.Credentials.PrecedesEnrolment(raw) })
 	if isAmbiguous && isOnlySource && err == nil && s.config.Credentials.Role == identity.RoleRelay {
 		return nil, fmt.Errorf("no revocation in %s has a valid signature, so this relay could admit a revoked device; if the fleet has changed its CA, create the empty file %s, "+
 			"and otherwise delete the first file, start the relay and repeat \"dagkv fleet revoke\" for each name in revoked.txt",
