@@ -129,19 +129,3 @@ func (h attachmentHost) ReadNewValues(ctx context.Context, position uint64, visi
 	}
 	return position, ctx.Err()
 }
-
-// waitForAttachments returns once the relays have each attachment of this node, and a relay has theirs.
-func waitForAttachments(ctx context.Context, run *instance.Run) error {
-	ctx, cancel := run.DeriveContext(ctx)
-	defer cancel()
-	if err := run.Attachments.WaitUntilCopied(ctx); err != nil {
-		return err
-	}
-	return run.Attachments.WaitUntilReplicated(ctx)
-}
-
-func handOverAttachments(ctx context.Context, run *instance.Run, countCopies func() int) error {
-	ctx, cancel := run.DeriveContext(ctx)
-	defer cancel()
-	return run.Attachments.HandOver(ctx, countCopies)
-}

@@ -3,50 +3,157 @@ package dagkv
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/progress"
+	"github.com/norvane/dagkv/internal/statement"
 )
 
-// WaitUntilCurrent returns once Status.IsInSyncWithPeers holds, and the blocks that were then in flight have arrived.
-// A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
-// That includes this device's own staged writes, and the intact values of a discarded index.
-// Its attachments are then on two relays, or on the only one, and a relay has those of the connected relays.
-// If a relay is connected at any time of the check, that peer is a relay. While the node is offline, it waits until ctx ends.
+// WaitUntilCurrent returns once the device can be wiped. On the Node that Open has returned, it is WaitUntilDatasetCurrent for each dataset
+// that the device holds or is granted, and does not return while there is none. On another Node it covers only the dataset of that one.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
-	return n.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
-		var target catchUpTarget
-		check, isStarted := run.Replica.NewCopyCheck(), false
-		var unmerged []block.Ref
-		var checkedCount uint64
-		for {
-			tick := run.Replica.NextTick()
-			check.RecordRelays()
-			if isCarried, status := !run.Store.NeedsCarry(), n.Status(); isCarried && target.isReached(status) {
-				// A drop may have removed blocks of unmerged, which no peer would ever confirm.
-				if count := status.StagedBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
-					if err := n.gate.UseStore(func() (err error) {
-						unmerged, err = n.gate.Store.ListStagedOwnWrites(ctx)
-						return err
-					}); err != nil {
-						return err
-					}
-					check.Restart(unmerged...)
-					isStarted, checkedCount = true, count
-				}
-				if check.Poll(time.Now()) {
-					return cmp.Or(waitForAttachments(ctx, run), context.Cause(run.Running), ctx.Err())
-				}
-			}
-			if err := run.WaitFor(ctx, tick); err != nil {
-				return err
+	if n != n.root {
+		return n.WaitUntilDatasetCurrent(ctx)
+	}
+	// The first answers for one dataset may be old when the last dataset is confirmed, so several datasets need a second round.
+	for confirmedNames := []string(nil); ; {
+		_, changed := n.datasets.List()
+		names, nodes, err := n.listAwaitedDatasets()
+		if absence, isAbsent := errors.AsType[*api.NotCurrentError](err); isAbsent {
+			if absence.Cause = instance.WaitForEvent(ctx, n.gate.Closing, changed); absence.Cause == nil {
+				continue
+			} else if ctx.Err() == nil {
+				return absence.Cause
 			}
 		}
+		if err != nil {
+			return err
+		}
+		if err := n.waitForDatasets(ctx, nodes); errors.Is(err, ErrUnknownDataset) {
+			// A dataset that the device has left has passed the same check. The list changes after its calls have ended.
+			_ = instance.WaitForEvent(ctx, n.gate.Closing, changed) // The next round returns that error.
+			if confirmedNames = nil; ctx.Err() != nil {
+				return ctx.Err()
+			}
+			continue
+		} else if err != nil {
+			return err
+		}
+		if laterNames, _, err := n.listAwaitedDatasets(); err == nil && slices.Equal(laterNames, names) && (len(names) == 1 || slices.Equal(confirmedNames, names)) {
+			return nil
+		}
+		confirmedNames = names
+	}
+}
+
+// listAwaitedDatasets returns the datasets that the device holds, sorted by name. Its error is an
+// *api.NotCurrentError without a Cause if there is none, or a granted one is not open yet.
+func (n *Node) listAwaitedDatasets() (names []string, nodes []*Node, err error) {
+	set := &n.statements.Set
+	names = set.ListDatasets(n.describeSelf())
+	// A grant arrives before the descriptors of its datasets.
+	if grant := set.Get(statement.GrantKey(n.credentials.Name)); grant != nil {
+		for _, entry := range grant.Entries {
+			if entry.Access != statement.AccessNone && entry.Dataset != statement.AllDatasets {
+				names = append(names, entry.Dataset)
+			}
+		}
+	}
+	list, _ := n.datasets.List()
+	for _, held := range list {
+		names = append(names, held.Name)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	for _, name := range names {
+		node, err := n.Dataset(name)
+		if errors.Is(err, ErrUnknownDataset) {
+			return nil, nil, &api.NotCurrentError{Dataset: name, Reason: "it is granted, and this device has not opened it yet"}
+		} else if err != nil {
+			return nil, nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	if len(nodes) == 0 {
+		return nil, nil, &api.NotCurrentError{Reason: `this device holds no dataset; see "dagkv fleet grant"`}
+	}
+	return names, nodes, nil
+}
+
+// waitForDatasets calls WaitUntilDatasetCurrent on all nodes at once, and returns the first error.
+func (n *Node) waitForDatasets(ctx context.Context, nodes []*Node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range nodes {
+		group.Go(func() error { return node.WaitUntilDatasetCurrent(ctx) })
+	}
+	return group.Wait()
+}
+
+// WaitUntilDatasetCurrent returns once Status.IsInSyncWithPeers holds for the dataset of n, the blocks that were then in flight have arrived,
+// and two other relays, or the only one, have just confirmed every earlier block and attachment of this node, whoever wrote it.
+// That includes this device's own staged writes, and the intact values of a discarded index. A relay then also has the attachments of the connected relays.
+//
+// Tablets count only if the node knows no other relay. The only relay returns ErrUnavailable for an attachment that none of them has.
+// While the node is offline, it waits until ctx ends. The error then wraps that of ctx, and says what was lacking.
+func (n *Node) WaitUntilDatasetCurrent(ctx context.Context) error {
+	var check *copyCheck
+	err := n.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
+		check = n.newCopyCheck(run, false)
+		return n.waitForCopies(ctx, check)
 	})
+	if err == nil || !errors.Is(err, ErrUnavailable) && (ctx.Err() == nil || !errors.Is(err, ctx.Err())) {
+		return err
+	}
+	failure := &api.NotCurrentError{Dataset: n.name, Cause: err}
+	switch status := n.Status(); {
+	case ctx.Err() == nil:
+	case !status.IsInSyncWithPeers():
+		failure.Reason = fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)
+	case status.StagedBlocks > 0:
+		failure.Reason = check.describeWait() + ": " + status.Health.Message
+	default:
+		failure.Reason = check.describeWait()
+	}
+	return failure
+}
+
+// waitForCopies starts check once the node has caught up, and polls it until it holds.
+func (n *Node) waitForCopies(ctx context.Context, check *copyCheck) error {
+	var target catchUpTarget
+	var unmerged []block.Ref
+	var checkedCount uint64
+	for run, isStarted := check.run, false; ; {
+		tick := run.Replica.NextTick()
+		check.blocks.RecordRelays()
+		if isCarried, status := !run.Store.NeedsCarry(), n.Status(); isCarried && target.isReached(status) {
+			// A drop may have removed blocks of unmerged, which no peer would ever confirm.
+			if count := status.StagedBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
+				if err := n.gate.UseStore(func() (err error) {
+					unmerged, err = n.gate.Store.ListStagedOwnWrites(ctx)
+					return err
+				}); err != nil {
+					return err
+				}
+				check.blocks.Restart(unmerged...)
+				isStarted, checkedCount = true, count
+			}
+			if isConfirmed, err := check.poll(ctx); isConfirmed || err != nil {
+				return cmp.Or(err, context.Cause(run.Running), ctx.Err())
+			}
+		}
+		if err := run.WaitFor(ctx, tick); err != nil {
+			return err
+		}
+	}
 }
 
 // catchUpTarget is the merged block count that includes the blocks in flight, in either direction, when the

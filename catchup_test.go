@@ -47,7 +47,7 @@ func TestWaitUntilCurrentIgnoresConfirmationOfAbsentPeer(t *testing.T) {
 			requireNoError(t, errors.Join(fleet.openReady("spare", identity.RoleTablet, relay).Close(), relay.Close()))
 			importChain(t, writer, "report/", writeCount)
 			waitForConvergence(t, writer, neighbour)
-			requireNoError(t, writer.WaitUntilCurrent(newTestContext(t)))
+			waitUntil(t, "the neighbour has confirmed the writes", func() bool { return writer.Status().UnreplicatedBlocks == 0 })
 			digest := writer.Status().HeadsDigest
 			requireNoError(t, errors.Join(writer.Close(), neighbour.Close()))
 
@@ -61,9 +61,12 @@ func TestWaitUntilCurrentIgnoresConfirmationOfAbsentPeer(t *testing.T) {
 				t.Fatalf("WaitUntilCurrent = %v while the only peer lacks %d writes, expected a timeout", err, writeCount)
 			}
 			requireNoError(t, spare.SetSyncMode(dagkv.SyncFull))
+			waitForConvergence(t, tablet, spare)
+			expectTimeout(t, tablet.WaitUntilCurrent) // A tablet is no copy while a relay is known.
+			relay = fleet.open("relay", identity.RoleRelay, tablet)
 			requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
-			if actual := spare.Status().HeadsDigest; actual != digest {
-				t.Fatalf("the peer's heads digest is %s after the wait, expected %s", actual, digest)
+			if actual := relay.Status().HeadsDigest; actual != digest {
+				t.Fatalf("the relay's heads digest is %s after the wait, expected %s", actual, digest)
 			}
 		})
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/progress"
 	"github.com/norvane/dagkv/internal/query"
+	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -235,8 +236,22 @@ func (n *Node) stopReplica(cause error) {
 	n.stopRun(n.gate.GetRun(), cause)
 }
 
-// WaitUntilReady returns once the node serves data.
+// WaitUntilReady returns once the node serves data. A new device that connects before its grant
+// has reached it closes its empty default dataset. The call waits for the reopening if the grant has arrived by then.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
+	for {
+		_, changed := n.datasets.List()
+		err := n.waitUntilRunIsReady(ctx)
+		if n != n.root || !errors.Is(err, ErrUnknownDataset) || n.statements.Set.GetRights(n.describeSelf(), n.name).Access == statement.AccessNone {
+			return err
+		}
+		if err := instance.WaitForEvent(ctx, n.gate.Closing, changed); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) waitUntilRunIsReady(ctx context.Context) error {
 	return n.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
 		// A select chooses at random if ctx has ended too.
 		if run.Replica.State() != syncer.StateReady {

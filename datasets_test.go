@@ -86,8 +86,9 @@ func (f *testFleet) addGrant(node *dagkv.Node, device string, datasets ...string
 // openGranted starts a tablet with write access to the dataset name, and returns it and that dataset.
 func (f *testFleet) openGranted(device, name string, relay *dagkv.Node) (tablet, dataset *dagkv.Node) {
 	f.t.Helper()
+	f.enroll(device, identity.RoleTablet)
+	f.addGrant(relay, device, name) // A device that connects without its grant leaves a default dataset that has a descriptor.
 	tablet = f.open(device, identity.RoleTablet, relay)
-	f.addGrant(relay, device, name)
 	return tablet, waitForDataset(f.t, tablet, name)
 }
 
@@ -500,8 +501,9 @@ func TestReturningTabletAwaitsNoHolderThatHasLeft(t *testing.T) {
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	fleet.createDataset(dagkv.DefaultDataset, relay)
 	holder, _ := fleet.openGranted("holder", dagkv.DefaultDataset, relay)
-	tablet := fleet.open("tablet", identity.RoleTablet, relay, holder)
+	fleet.enroll("tablet", identity.RoleTablet)
 	fleet.addGrant(relay, "tablet", dagkv.DefaultDataset)
+	tablet := fleet.open("tablet", identity.RoleTablet, relay, holder)
 	waitUntil(t, "the tablet has both peers", func() bool {
 		return len(slices.DeleteFunc(tablet.Status().Peers, func(peer dagkv.PeerStatus) bool { return !peer.Connected })) == 2
 	})

@@ -54,3 +54,6 @@ func RemoveWinner(n *Node, key string) error {
 	}
 	return n.gate.Store.RemoveNamedVersions([]state.KeyVersion{{Key: []byte(key), Version: live[0].Version}})
 }
+
+// AddStatementWithoutApplying is AddStatement without the wait for the datasets, as for a statement from a peer.
+func (n *Node) AddStatementWithoutApplying(data []byte) error { return n.overlay.AddStatements(data) }

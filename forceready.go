@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,47 @@ const forceReadyTimeout = 10 * time.Second
 // data. Reads may then return older values than before. It has no effect on a ready node, and returns ErrNotReady
 // for one without any block, and ErrForbidden on a tablet that has the dataset from a relay's backup and without a grant.
 // After ErrStorage, the node becomes ready as soon as its disk accepts that state.
+//
+// On the Node that Open has returned it is ForceDatasetsReady for all datasets that the device holds.
 func (n *Node) ForceReady() error {
+	if n != n.root {
+		return n.forceDatasetReady()
+	}
+	list, _ := n.datasets.List()
+	names := make([]string, len(list))
+	for index, held := range list {
+		names[index] = held.Name
+	}
+	return n.ForceDatasetsReady(names...)
+}
+
+// ForceDatasetsReady is ForceReady for each dataset of names. It goes on after an error, and returns the errors of all.
+// It returns ErrUnknownDataset only if the device holds none of names.
+func (n *Node) ForceDatasetsReady(names ...string) error {
+	var failures []error
+	unknownError := cmp.Or(context.Cause(n.root.gate.Closing), fmt.Errorf("%w: this node holds no dataset", ErrUnknownDataset))
+	unknownCount := 0
+	for _, name := range names {
+		node, err := n.Dataset(name)
+		if err == nil {
+			err = node.forceDatasetReady()
+		}
+		switch {
+		case errors.Is(err, ErrUnknownDataset):
+			unknownError, unknownCount = err, unknownCount+1
+		case err != nil && len(names) > 1:
+			failures = append(failures, fmt.Errorf("dataset %q: %w", name, err))
+		case err != nil:
+			return err
+		}
+	}
+	if unknownCount == len(names) {
+		return unknownError
+	}
+	return errors.Join(failures...)
+}
+
+func (n *Node) forceDatasetReady() error {
 	run := n.gate.GetRun()
 	if err := n.gate.UseRun(run, func() error {
 		if run.Store.View().End == 0 {

@@ -45,6 +45,22 @@ func newTestFleet(t *testing.T) *testFleet {
 // open starts or restarts a node, connected to peers only.
 func (f *testFleet) open(name string, role identity.Role, peers ...*dagkv.Node) *dagkv.Node {
 	f.t.Helper()
+	options := f.enroll(name, role)
+	for _, peer := range peers {
+		options.Peers = append(options.Peers, peer.Address())
+	}
+	if f.configure != nil {
+		f.configure(&options)
+	}
+	node, err := dagkv.Open(options)
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { requireNoError(f.t, node.Close()) })
+	return node
+}
+
+// enroll returns the options of the device name. The first call creates its credentials.
+func (f *testFleet) enroll(name string, role identity.Role) dagkv.Options {
+	f.t.Helper()
 	options, exists := f.options[name]
 	if !exists {
 		options = dagkv.Options{
@@ -61,16 +77,7 @@ func (f *testFleet) open(name string, role identity.Role, peers ...*dagkv.Node) 
 		}
 		f.options[name] = options
 	}
-	for _, peer := range peers {
-		options.Peers = append(options.Peers, peer.Address())
-	}
-	if f.configure != nil {
-		f.configure(&options)
-	}
-	node, err := dagkv.Open(options)
-	requireNoError(f.t, err)
-	f.t.Cleanup(func() { requireNoError(f.t, node.Close()) })
-	return node
+	return options
 }
 
 func (f *testFleet) openReady(name string, role identity.Role, peers ...*dagkv.Node) *dagkv.Node {

@@ -96,9 +96,7 @@ func (n *Node) hasUnmergedWrites(ctx context.Context) (bool, error) {
 func (h heldNode) HandOver(ctx context.Context) error {
 	return h.gate.WaitAcrossRuns(ctx, func(run *instance.Run) error {
 		defer h.changeDownloads(func() { h.needsDownload = false })
-		countCopies := func() int { return h.countRequiredCopies(run) }
-		var check *syncer.CopyCheck
-		hasSentAttachments := h.statements.Set.GetRights(h.describeSelf(), h.name).IsLeavingReader // No relay takes them.
+		var check *copyCheck
 		var checked *store.View
 		for hasUnmerged, lastView := false, (*store.View)(nil); ; {
 			tick, view := run.Replica.NextTick(), run.Store.View()
@@ -109,26 +107,28 @@ func (h heldNode) HandOver(ctx context.Context) error {
 				}); err != nil {
 					return err
 				}
-				// Those writes merge only after their ancestors, and a damaged block is sent only after its repair.
-				h.changeDownloads(func() { h.needsDownload = hasUnmerged || run.Store.CountDamaged() > 0 })
 				lastView = view
 			}
-			isUploadOnly := h.isLeaving // Only the manager's calls write it, and this is one.
-			if check == nil || isUploadOnly && view.Digest() != checked.Digest() || hasUnmerged {
-				checked, check = view, run.Replica.NewCopyCheck()
+			// Those writes merge only after their ancestors, and a damaged block is sent only after its repair.
+			// A damaged pin ends with its repair, or with the arrival of the deletion of its key.
+			hasPins := run.Attachments.HasPins()
+			needsDownload := hasUnmerged || run.Store.CountDamaged() > 0 || hasPins && run.Attachments.GetStatus().DamagedCount > 0
+			if needsDownload != h.needsDownload { // Only the manager's calls write it, and this is one.
+				h.changeDownloads(func() { h.needsDownload = needsDownload })
 			}
-			// A relay that is still joining may need this node, as the last ready one, to become ready.
-			check.RequireRelays(countCopies())
-			if !hasUnmerged && view.Replication.UnrelayedCount == 0 && (view.BlockCount == 0 || check.Poll(time.Now())) {
+			isUploadOnly := h.isLeaving
+			if check == nil || isUploadOnly && (view.Digest() != checked.Digest() || hasPins) || hasUnmerged {
+				checked, check = view, h.newCopyCheck(run, true)
+			}
+			if !hasUnmerged && !hasPins && view.Replication.UnrelayedCount == 0 {
 				// A relay goes on taking attachments from tablets that have not heard of its departure.
-				if !hasSentAttachments || run.Attachments.HasPins() {
-					if err := handOverAttachments(ctx, run, countCopies); err != nil {
-						return err
-					}
-					hasSentAttachments, check = true, nil
-					continue
+				if isConfirmed, err := check.poll(ctx); err != nil {
+					return err
+				} else if isConfirmed && !run.Attachments.HasPins() {
+					return h.endHandOver(ctx, run, checked)
+				} else if isConfirmed {
+					check = nil
 				}
-				return h.endHandOver(ctx, run, checked)
 			}
 			if err := run.WaitFor(ctx, tick); err != nil {
 				return err
@@ -152,15 +152,6 @@ func (h heldNode) endHandOver(ctx context.Context, run *instance.Run, checked *s
 func (n *Node) isStayingRelay(name string) bool {
 	rights := n.statements.Set.GetRights(statement.Device{Name: name, IsRelay: true}, n.name)
 	return rights.MayConnect() && !rights.IsLeaving() && !n.isRevoked(name)
-}
-
-// countRequiredCopies returns how many relays must have the data of a node that leaves, so that the loss of one of them then loses nothing.
-// The blocks of a tablet that has written none are also with their authors.
-func (n *Node) countRequiredCopies(run *instance.Run) int {
-	if len(n.listOtherRelays(run.Replica)) > 1 && (n.isRelay() || run.Store.View().Replication.LastNumber > 0) {
-		return 2
-	}
-	return 1
 }
 
 // listOtherRelays returns the dataset's relays, except this node and the revoked ones.

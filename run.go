@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 )
@@ -44,6 +45,9 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	})
 	if err != nil {
 		return err
+	}
+	if _, hasDeparted := n.statements.Set.Get(statement.DepartureKey(n.credentials.Name)).GetEntry(n.name); hasDeparted {
+		replica.MarkServed()
 	}
 	run.Replica = replica
 	run.Running, run.Cancel = context.WithCancelCause(n.gate.Closing)

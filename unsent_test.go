@@ -35,7 +35,7 @@ func TestTabletsWithoutARelayAreNotCurrent(t *testing.T) {
 	writeOnBoth()
 	writeOnBoth()
 	waitForStatus(dagkv.HealthNoRelay, 2)
-	requireNoError(t, leaf.WaitUntilCurrent(newTestContext(t))) // The gateway has its writes.
+	expectTimeout(t, leaf.WaitUntilCurrent) // The gateway has its writes, and may be wiped next.
 
 	requireNoError(t, relay.SetSyncMode(dagkv.SyncFull))
 	gateway.NotifyNetworkChanged()

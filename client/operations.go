@@ -28,7 +28,8 @@ func (c *Client) GetTime(ctx context.Context) (now time.Time, err error) {
 	return now, err
 }
 
-// WaitUntilCurrent returns the node's status once it is current, and a connected peer has all its earlier data. WithTimeout limits the wait.
+// WaitUntilCurrent returns the node's status once it can be wiped, as dagkv.Node.WaitUntilCurrent does.
+// It covers all datasets, unless c is the result of Dataset. WithTimeout limits the wait.
 func (c *Client) WaitUntilCurrent(ctx context.Context, options ...Option) (dagkv.Status, error) {
 	var status dagkv.Status
 	err := c.exchangeJSON(ctx, call{path: "/v1/until-current", options: options}, &status)

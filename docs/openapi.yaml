@@ -335,7 +335,7 @@ paths:
       - $ref: "#/components/parameters/Dataset"
     post:
       operationId: forceReady
-      summary: End the wait of a joining or recovering node. Reads may then return older values than before.
+      summary: End the wait of a joining or recovering node, in all datasets unless one is named. Reads may then return older values than before.
       responses:
         "200": {description: The node serves data., content: {application/json: {schema: {type: object}}}}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -567,7 +567,7 @@ paths:
       - $ref: "#/components/parameters/Dataset"
     get:
       operationId: waitUntilCurrent
-      summary: Wait until the node is current, and a connected peer has all its earlier data
+      summary: Wait until the node is current, and two relays or the only one have all its earlier data, in all datasets unless one is named
       parameters:
         - {name: timeout, in: query, description: "A limit on the wait, such as 30s. The default is none.", schema: {type: string}}
       responses:
@@ -1059,7 +1059,7 @@ components:
 
   parameters:
     Key: {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8. No path cleaning applies.", schema: {type: string}}
-    Dataset: {name: dataset, in: query, description: "The name of the dataset, by default \"default\". The change feed and the fleet view also take * for all.", schema: {type: string}}
+    Dataset: {name: dataset, in: query, description: "The name of the dataset, by default \"default\". The change feed and the fleet view also take * for all, which is the default of until-current and force-ready.", schema: {type: string}}
     Raw: {name: raw, in: query, description: "Give documents as they are stored, with their stamps and without a merge.", schema: {type: boolean}}
     Prefix: {name: prefix, in: query, description: Select the keys that start with this., schema: {type: string}}
     After: {name: after, in: query, description: Wait until the write with this position or CID is merged here., schema: {type: string}}

@@ -100,32 +100,12 @@ func (n *Node) waitUntilReady(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), dagkv.ErrClosed)
 }
 
-// waitUntilCurrent waits for the dataset of n, or on the opened Node for each, including one that is granted meanwhile. One that is left has no unsent write.
+// waitUntilCurrent needs the distinction, since GetDataset of the default dataset wraps the same dagkv.Node as the opened Node.
 func (n *Node) waitUntilCurrent(ctx context.Context) error {
 	if n != n.opened {
-		return n.node.WaitUntilCurrent(ctx)
+		return n.node.WaitUntilDatasetCurrent(ctx)
 	}
-	for isAwaited, isComplete := map[string]bool{}, false; !isComplete; {
-		list, err := n.ListDatasets()
-		if err != nil {
-			return dagkv.ErrClosed
-		}
-		isComplete = true
-		for _, held := range list.datasets {
-			if isAwaited[held.Name] {
-				continue
-			}
-			isAwaited[held.Name], isComplete = true, false
-			node, err := n.node.Dataset(held.Name)
-			if err == nil {
-				err = node.WaitUntilCurrent(ctx)
-			}
-			if err != nil && !errors.Is(err, dagkv.ErrUnknownDataset) {
-				return err
-			}
-		}
-	}
-	return nil
+	return n.node.WaitUntilCurrent(ctx)
 }
 
 // getStatus combines the datasets on the opened Node, so that an app that knows of none never takes unsent writes for sent.

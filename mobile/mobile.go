@@ -127,10 +127,16 @@ func (n *Node) WaitUntilReady(timeoutMilliseconds int64) error {
 }
 
 // ForceReady makes a joining or recovering node serve at once. Its reads may then return older values than before.
-func (n *Node) ForceReady() error { return prefixErrorCode(n.node.ForceReady()) }
+// On the Node that Open has returned, it covers all datasets.
+func (n *Node) ForceReady() error {
+	if n != n.opened {
+		return prefixErrorCode(n.node.ForceDatasetsReady(n.node.DatasetName()))
+	}
+	return prefixErrorCode(n.node.ForceReady())
+}
 
-// WaitUntilCurrent waits until the node has its peers' writes, and a peer has this device's. A background sync can end then.
-// On the Node that Open has returned, it waits for all datasets.
+// WaitUntilCurrent waits until the node has its peers' writes, and two relays, or the only one, have all that this device has.
+// A background sync can end then, and the device can be wiped. On the Node that Open has returned, it waits for all granted datasets.
 func (n *Node) WaitUntilCurrent(timeoutMilliseconds int64) error {
 	return callWithTimeout(timeoutMilliseconds, n.waitUntilCurrent)
 }

@@ -37,7 +37,6 @@ if IS_CONTROL:
 else:
     for index in range(WRITE_COUNT):
         tablet.call("PUT", f"/v1/kv/photo/{index}?wait=relay", make_random_text(50_000).encode())
-    run_cli("status", "--data", tablet.data_directory, "--until-current")
     wipe_node(tablet)
 
 uplink.set_enabled(True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two tablets have no relay. One writes, passes `status --until-current` because the other has the write, and is wiped.
+"""Two tablets have no relay. One writes, and is wiped once the other has the write.
 The other is then revoked. It has the only copy, so it must not advise a wipe.
 """
 import os, sys
@@ -13,7 +13,7 @@ carrier = Node("carrier", peers=[relay, writer])
 wait_for_convergence([relay, writer, carrier])
 stop_node(relay)
 writer.put("orders/1", "completed")
-run_cli("status", "--data", writer.data_directory, "--until-current", "--timeout", "100s")
+wait_until(lambda: carrier.get("orders/1") == (200, "completed"), 100, "set-up: the carrier has the write")
 wipe_node(writer)
 stop_node(carrier)
 relay.start()

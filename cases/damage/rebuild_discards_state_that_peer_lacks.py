@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A tablet must not discard its index while that has the only copy of a confirmed write, and the connected relay lacks the write.
 
-At a site without a relay, the carrier takes the writer's state. `status --until-current` succeeds on the writer, which is then wiped.
+At a site without a relay, the carrier takes the writer's state. The writer is then wiped.
 One bit flips in the carrier's index, in the value of an unrelated key. TEST_CONTROL=1 flips no bit.
 """
 import glob, os, sys
@@ -40,7 +40,6 @@ stop_node(writer)
 writer.peers = [carrier.port]
 writer.start()
 wait_for_convergence([writer, carrier])
-run_cli("status", "--until-current", "--data", writer.data_directory)
 require(carrier.get("order") == (200, "completed"), "set-up: the carrier lacks the write")
 wipe_node(writer)
 for index in range(10):

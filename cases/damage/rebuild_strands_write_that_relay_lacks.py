@@ -2,7 +2,7 @@
 """The index of a tablet, the carrier, has the only copy of a confirmed write, and one flipped bit in the value of an unrelated key.
 The carrier returns to its relay on a link with a round trip of 300 ms. Within 60 s, both must serve the write.
 
-The carrier took the write as state from the writer, which was wiped after `status --until-current` had succeeded. Default settings.
+The carrier took the write as state from the writer, which was then wiped. Default settings.
 This is rebuild_discards_state_that_peer_lacks with that round trip. TEST_CONTROL=1 flips no bit.
 """
 import glob, os, sys
@@ -64,7 +64,6 @@ stop_node(writer)
 writer.peers = [carrier.port]
 writer.start()
 wait_for_convergence([writer, carrier])
-run_cli("status", "--until-current", "--data", writer.data_directory)
 require(carrier.get("order") == (200, "completed"), "set-up: the carrier lacks the write")
 wipe_node(writer)
 for index in range(10):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While relay-1 is down, a tablet completes an order in "north" through relay-0, and is moved to "south". relay-0 then goes down and
+"""While relay-1 is down, a tablet completes an order in "north" through relay-0, and is moved to "south". relay-0 and relay-2 then go down and
 relay-1 returns, and the tablet is moved back to "north". The tablet is never wiped, restored or restarted, and no disk is lost.
 
 Expected: the tablet reads its own write, or refuses the read until relay-0 is back.
@@ -47,7 +47,7 @@ def wait_for_dataset(nodes, name):
 PATH = "/v1/datasets/north/kv/orders/1"
 
 with set_up_phase():
-    first, second = relays = start_relays(2)
+    first, second, third = relays = start_relays(3)
     for name in ("north", "south"):
         describe_dataset(name, relays)
     first.call("PUT", PATH, b"open")
@@ -61,6 +61,7 @@ with set_up_phase():
     grant_datasets(first, tablet.name, "--write", "south", *(["--write", "north"] if IS_CONTROL else []))
     wait_until(lambda: "south" in list_datasets(tablet) and ("north" in list_datasets(tablet)) == IS_CONTROL, 30, "the move to south")
     first.kill()
+    third.kill()
     second.start()
     grant_datasets(second, tablet.name, "--write", "north")
     wait_until(lambda: "south" not in list_datasets(tablet) or list_datasets(tablet)["south"]["access"] == "leaving", 60, "the arrival of the last grant")

@@ -24,6 +24,8 @@ const (
 	timeoutGracePeriod = 5 * time.Second
 )
 
+var errNoDataset = errors.New(`holds no dataset that this token covers; see "dagkv fleet grant"`)
+
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
@@ -31,7 +33,7 @@ func newStatusCommand() *cobra.Command {
 		Args:  requireArguments(0, 0),
 	}
 	verbose := command.Flags().BoolP("verbose", "v", false, "also list the peers and the missing blocks")
-	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and a connected peer has all its earlier data")
+	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and two relays, or the only one, have all its earlier data")
 	timeout := command.Flags().Duration("timeout", 0, "limit on the wait of --until-current; 0 is unlimited")
 	command.PreRunE = func(*cobra.Command, []string) error { return checkNotNegative("--timeout", *timeout) }
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
@@ -58,7 +60,7 @@ func listSelectedDatasets(ctx context.Context, session *session) ([]dagkv.Datase
 	}
 	node, err := describeNode(ctx, session)
 	if err == nil && len(node.Datasets) == 0 {
-		err = fmt.Errorf("%s holds no dataset that this token covers; see \"dagkv fleet grant\"", node.Name)
+		err = fmt.Errorf("%s %w", node.Name, errNoDataset)
 	}
 	if index := slices.IndexFunc(node.Datasets, func(held dagkv.DatasetStatus) bool { return held.Name == dagkv.DefaultDataset }); index > 0 {
 		node.Datasets = slices.Concat(node.Datasets[index:index+1], node.Datasets[:index], node.Datasets[index+1:])
@@ -66,41 +68,22 @@ func listSelectedDatasets(ctx context.Context, session *session) ([]dagkv.Datase
 	return node.Datasets, err
 }
 
-// collectStatuses with untilCurrent also awaits a dataset that is granted meanwhile. One that is left has no unsent write.
+// collectStatuses with untilCurrent leaves the wait to the node, which covers all datasets unless the session names one.
 func collectStatuses(ctx context.Context, session *session, untilCurrent bool, timeout time.Duration) ([]dagkv.DatasetStatus, error) {
-	current, deadline := map[string]dagkv.Status{}, time.Now().Add(timeout)
-	for {
-		datasets, err := listSelectedDatasets(ctx, session)
-		if err != nil || !untilCurrent {
-			return datasets, err
-		}
-		isComplete := true
-		for i := range datasets {
-			held := &datasets[i]
-			if status, isCurrent := current[held.Name]; isCurrent {
-				held.Status = status
-				continue
-			}
-			if isComplete = false; timeout > 0 && len(current) > 0 {
-				timeout = max(time.Until(deadline).Round(time.Millisecond), time.Millisecond)
-			}
-			selected := session
-			if held.Name != dagkv.DefaultDataset || session.dataset != "" {
-				selected = session.withDataset(held.Name)
-			}
-			current[held.Name], err = waitUntilCurrent(ctx, selected, held.Status, timeout)
-			switch {
-			case err == nil, errors.Is(err, dagkv.ErrUnknownDataset) && session.dataset != held.Name:
-			case len(datasets) > 1:
-				return nil, fmt.Errorf("dataset %s: %w", held.Name, err)
-			default:
-				return nil, err
-			}
-		}
-		if isComplete {
-			return datasets, nil
+	if !untilCurrent {
+		return listSelectedDatasets(ctx, session)
+	}
+	current, err := waitUntilCurrent(ctx, session, timeout)
+	if err != nil {
+		return nil, err
+	}
+	datasets, err := listSelectedDatasets(ctx, session)
+	for i := range datasets {
+		if datasets[i].Status.Dataset == current.Dataset {
+			datasets[i].Status = current
 		}
 	}
+	return datasets, err
 }
 
 // printStatuses prints only the first status as JSON, so that the output stays one object.
@@ -130,7 +113,7 @@ func fetchStatus(ctx context.Context, session *session) (dagkv.Status, error) {
 }
 
 // waitUntilCurrent requests the status meanwhile only to show progress, and to notice a node that hangs.
-func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status, timeout time.Duration) (_ dagkv.Status, err error) {
+func waitUntilCurrent(ctx context.Context, session *session, timeout time.Duration) (dagkv.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var options []client.Option
@@ -146,21 +129,40 @@ func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status
 	}()
 	bar := newProgressBar("", -1, false)
 	defer clearProgressBar(bar)
-	for err == nil {
-		description := fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)
-		if status.SecondsLeft > 0 {
-			description += fmt.Sprintf("; about %.0f s left", status.SecondsLeft)
-		}
-		bar.Describe(escapeText(description))
-		_ = bar.Set64(int64(status.MergedBlocks)) // Progress is not a result.
+	for {
 		select {
 		case err := <-result:
 			return current, err
 		case <-time.After(statusPollInterval):
-			status, err = fetchStatus(ctx, session)
+		}
+		switch datasets, err := listSelectedDatasets(ctx, session); {
+		case errors.Is(err, errNoDataset):
+			bar.Describe(escapeText(err.Error()))
+		case err != nil:
+			return dagkv.Status{}, err
+		default:
+			description, mergedCount := describeProgress(datasets)
+			bar.Describe(escapeText(description))
+			_ = bar.Set64(int64(mergedCount)) // Progress is not a result.
 		}
 	}
-	return status, err
+}
+
+// describeProgress describes the first of datasets that is not in sync.
+func describeProgress(datasets []dagkv.DatasetStatus) (description string, mergedCount uint64) {
+	index := slices.IndexFunc(datasets, func(held dagkv.DatasetStatus) bool { return !held.Status.IsInSyncWithPeers() })
+	status := &datasets[max(0, index)].Status
+	if index < 0 {
+		return "in sync; waiting until the relays confirm their copies", status.MergedBlocks
+	}
+	description = fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)
+	if len(datasets) > 1 {
+		description = datasets[index].Name + ": " + description
+	}
+	if status.SecondsLeft > 0 {
+		description += fmt.Sprintf("; about %.0f s left", status.SecondsLeft)
+	}
+	return description, status.MergedBlocks
 }
 
 func formatHealthLine(status dagkv.Status) string {

@@ -51,3 +51,31 @@ func ValidateKey(key string) error {
 	}
 	return nil
 }
+
+// NotCurrentError ends a wait for a node to be current.
+type NotCurrentError struct {
+	// Dataset is empty if the node holds none. Reason says what was lacking, unless Cause does.
+	Dataset, Reason string
+	Cause           error
+}
+
+func (e *NotCurrentError) Error() string {
+	if e.Reason == "" {
+		return e.Describe()
+	}
+	return fmt.Sprintf("%v: %s", e.Cause, e.Describe())
+}
+
+// Describe returns the message of Error without that of a context's error.
+func (e *NotCurrentError) Describe() string {
+	reason := e.Reason
+	if reason == "" {
+		reason = e.Cause.Error()
+	}
+	if e.Dataset == "" {
+		return reason
+	}
+	return fmt.Sprintf("dataset %q: %s", e.Dataset, reason)
+}
+
+func (e *NotCurrentError) Unwrap() error { return e.Cause }

@@ -1,7 +1,13 @@
 package httpapi
 
+import "github.com/norvane/dagkv"
+
 func (s *Server) handleForceReady(x *exchange) error {
-	if err := x.node.ForceReady(); err != nil {
+	names := []string{x.dataset}
+	if x.dataset == dagkv.AllDatasets {
+		names = s.listDatasets(x.authorization.Token)
+	}
+	if err := s.node.ForceDatasetsReady(names...); err != nil {
 		return err
 	}
 	return x.writeJSON(struct{}{})

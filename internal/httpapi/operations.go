@@ -7,11 +7,13 @@ import (
 	"math"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -28,20 +30,42 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	if err := x.admitWait(); err != nil {
 		return err
 	}
-	err = s.waitWithTimeout(x, timeout, x.node.WaitUntilCurrent)
-	if status := x.node.Status(); errors.Is(err, context.DeadlineExceeded) {
-		health := status.Health
-		if status.IsInSyncWithPeers() && status.StagedBlocks > 0 {
-			return protocol.Errorf(err, "no connected peer has confirmed all blocks of this node within %s: %s", timeout, health.Message)
+	wait := x.node.WaitUntilDatasetCurrent
+	if x.dataset == dagkv.AllDatasets {
+		wait = x.node.WaitUntilCurrent // The answer approves a wipe, so it also covers the datasets that the token does not.
+	}
+	err = s.waitWithTimeout(x, timeout, wait)
+	if failure, isNotCurrent := errors.AsType[*api.NotCurrentError](err); isNotCurrent {
+		reason := failure.Describe()
+		if failure.Dataset != "" && !x.authorization.Covers(failure.Dataset) {
+			reason = "the cause is in a dataset that this token does not cover"
 		}
-		if status.IsInSyncWithPeers() {
-			return protocol.Errorf(err, "the node was not current within %s: its last blocks are still in flight, to it or to a connected peer", timeout)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return protocol.Errorf(err, "the node was not current within %s: %s", timeout, reason)
+		} else if !errors.Is(err, context.Canceled) {
+			return protocol.Errorf(err, "the node cannot be wiped: %s", reason)
 		}
-		return protocol.Errorf(err, "the node was not current within %s (%s): %s", timeout, health.Code, health.Message)
+		return failure.Cause
 	} else if err != nil {
 		return err
 	}
+	if x.dataset == dagkv.AllDatasets {
+		if x.node, err = s.getPrimaryDataset(x.authorization.Token); err != nil {
+			return err
+		}
+	}
 	return s.handleStatus(x)
+}
+
+// getPrimaryDataset returns the default dataset, or else the first one, of those that the node holds and token covers.
+func (s *Server) getPrimaryDataset(token dagkv.Token) (*dagkv.Node, error) {
+	names := s.listDatasets(token)
+	if len(names) == 0 {
+		return nil, protocol.Errorf(dagkv.ErrUnknownDataset, "this node holds no dataset that the token covers")
+	} else if slices.Contains(names, dagkv.DefaultDataset) {
+		return s.node.Dataset(dagkv.DefaultDataset)
+	}
+	return s.node.Dataset(names[0])
 }
 
 func handleLiveness(x *exchange) error {
@@ -51,10 +75,7 @@ func handleLiveness(x *exchange) error {
 
 // handleReadiness describes the default dataset, or else the first one. A further one that is joining must not take a relay out of service.
 func (s *Server) handleReadiness(x *exchange) error {
-	node, err := s.node.Dataset(dagkv.DefaultDataset)
-	if names := s.listDatasets(dagkv.Token{}); err != nil && len(names) > 0 {
-		node, err = s.node.Dataset(names[0])
-	}
+	node, err := s.getPrimaryDataset(dagkv.Token{})
 	state := dagkv.State("without a dataset")
 	if err == nil {
 		state = node.Status().State

@@ -23,6 +23,8 @@ const (
 	ofDataset routeTraits = 1 << iota
 	// acrossDatasets shows only the datasets that the token covers. With ofDataset, it does so for dagkv.AllDatasets.
 	acrossDatasets
+	// defaultsToAll makes a request without a dataset one for dagkv.AllDatasets. It needs a token that covers one of those that the node holds.
+	defaultsToAll
 	// ofNode needs a token that is not limited to some datasets.
 	ofNode
 	// onStatusPage also accepts a view token. Such a route exposes no value and allows no write.
@@ -74,7 +76,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/conflicts", ofDataset, methods{get: {read, s.withStreamLease(s.handleConflicts)}}, scanParameters},
 		{"/v1/staged", ofDataset, methods{get: {read, s.withMaintenanceSlot(s.handleStaged)}, remove: {admin, s.withMaintenanceSlot(s.handleDropStaged)}}, nil},
 		{"/v1/acknowledge-loss", ofDataset, methods{post: {admin, s.handleAcknowledgeLoss}}, nil},
-		{"/v1/force-ready", ofDataset, methods{post: {admin, s.handleForceReady}}, nil},
+		{"/v1/force-ready", ofDataset | acrossDatasets | defaultsToAll, methods{post: {admin, s.handleForceReady}}, nil},
 		{"/v1/batch", ofDataset, methods{post: {write, s.handleBatch}}, writeParameters},
 		{"/v1/import", ofDataset, methods{post: {write, s.handleImport}}, append([]string{"batch_size", "overwrite"}, writeParameters...)},
 		{"/v1/ticket", ofDataset, methods{get: {write, s.handleGetTicket}}, nil},
@@ -84,7 +86,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/history/{key}", ofDataset, methods{get: {read, s.withStreamLease(s.handleKeyHistory)}}, []string{"start_after", "limit"}},
 		{"/v1/revert", ofDataset, methods{post: {write, s.handleRevert}}, append([]string{"author", "since", "prefix", "dry_run"}, ticketParameters...)},
 		{"/v1/status", ofDataset | onStatusPage, methods{get: {monitor, s.handleStatus}}, nil},
-		{"/v1/until-current", ofDataset, methods{get: {monitor, s.handleWaitUntilCurrent}}, nil},
+		{"/v1/until-current", ofDataset | acrossDatasets | defaultsToAll, methods{get: {monitor, s.handleWaitUntilCurrent}}, nil},
 		{"/v1/status/conflicts", ofDataset | onStatusPage, methods{get: {read, s.handleConflictSummary}}, []string{"search", "start_after"}},
 		{"/v1/status/record", ofDataset, methods{get: {read, withLease(s.lookupSlots, 1, s.handleRecordSummary)}}, []string{"key", "start_after"}},
 		{"/v1/status/unsent", ofDataset | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleUnsentSummary)}}, nil},
@@ -175,6 +177,10 @@ func (x *exchange) describeError(err error) *protocol.Error {
 func (s *Server) dispatch(x *exchange, matched *route, pathDataset string) error {
 	var queryError error
 	x.query, queryError = parseQuery(x.request.URL.RawQuery)
+	coversAll := matched.traits&defaultsToAll != 0 && pathDataset == "" && !x.query.Has(protocol.DatasetParameter)
+	if coversAll && x.query.Get("after") == "" {
+		pathDataset = dagkv.AllDatasets
+	}
 	datasetError := s.selectDataset(x, matched, pathDataset)
 	if datasetError == nil && matched.traits&ofDataset != 0 {
 		x.arrivalTicket = x.node.IssueTicket()
@@ -206,6 +212,9 @@ func (s *Server) dispatch(x *exchange, matched *route, pathDataset string) error
 		if err := x.authorize(matched, handler.access); err != nil {
 			return err
 		}
+		if token := x.authorization.Token; matched.traits&defaultsToAll != 0 && x.dataset == dagkv.AllDatasets && len(token.Datasets) > 0 && len(s.listDatasets(token)) == 0 {
+			return protocol.Errorf(dagkv.ErrForbidden, "token %q is not valid for any dataset of this node", token.Name)
+		}
 	}
 	x.stopInterrupting = sync.OnceFunc(x.interruptOnRevocation())
 	defer x.stopInterrupting()
@@ -222,6 +231,9 @@ func (s *Server) dispatch(x *exchange, matched *route, pathDataset string) error
 		if err := s.waitForAfterWrites(x); err != nil {
 			return err
 		}
+	}
+	if coversAll {
+		x.dataset = dagkv.AllDatasets // The parameter "after" has selected the default dataset.
 	}
 	if method != http.MethodGet {
 		if err := x.requireConnected(); err != nil {

@@ -64,6 +64,8 @@ type Machine struct {
 	incarnationID  uint64
 	// hasSaved is false until the first RecordSaved of a run that has not started ready.
 	hasSaved bool
+	// hasServed is set by MarkServed.
+	hasServed bool
 	// remembered is the highest mark of an earlier run.
 	remembered Mark
 	// shownHeads is Record.ShownHeads while nothing contradicts it. hasShownHeads says that they are merged.
@@ -136,8 +138,11 @@ func (m *Machine) GetCurrent() Durable { return m.current }
 
 // HasServed reports whether the device is known to have served data before.
 func (m *Machine) HasServed() bool {
-	return !m.remembered.IsZero() || slices.ContainsFunc(m.table.rows.GetRows(m.table.owner.Name).Rows, func(row Row) bool { return row.HasServed })
+	return m.hasServed || !m.remembered.IsZero() || slices.ContainsFunc(m.table.rows.GetRows(m.table.owner.Name).Rows, func(row Row) bool { return row.HasServed })
 }
+
+// MarkServed makes HasServed hold without a mark or a row, for a device that knows it from another source.
+func (m *Machine) MarkServed() { m.hasServed = true }
 
 // ForceReady acts like Config.ForceReady from now on.
 func (m *Machine) ForceReady() { m.config.ForceReady = m.config.ForceReady || m.phase != PhaseReady }

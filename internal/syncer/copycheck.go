@@ -39,6 +39,8 @@ type copyProof struct {
 	// After a denial, the next query is due at retryAt, or once the peer announces another digest than deniedDigest.
 	retryAt      time.Time
 	deniedDigest block.ID
+	// asksForSecondRelay says that the peer has all blocks, and is now asked whether another relay has them too.
+	asksForSecondRelay bool
 	// lacksBlocks says that the last answer has named a block that the peer has not merged.
 	lacksBlocks bool
 }
@@ -55,7 +57,11 @@ func (c *CopyCheck) Restart(unmerged ...block.Ref) {
 	c.heads, c.unmerged, c.proofs = store.ListRefs(c.replica.store.View().Heads), unmerged, make(map[*Session]*copyProof)
 }
 
-// RequireRelays makes the proof need the copies of relayCount ready relays that are not leaving, which is 1 or 2. Only the first must be connected.
+// Repeat discards the answers, so that the peers are asked about the same blocks again.
+func (c *CopyCheck) Repeat() { c.proofs = make(map[*Session]*copyProof) }
+
+// RequireRelays makes the proof need the copies of relayCount ready relays that are not leaving, which is at most 2.
+// The second may be connected to this node or to the first. With 0, a tablet counts until a relay has been connected.
 func (c *CopyCheck) RequireRelays(relayCount int) { c.relayCount = relayCount }
 
 // isStayingRelay reports whether the peer is a ready relay that will keep the dataset.
@@ -93,7 +99,7 @@ func (c *CopyCheck) advanceProofs(now time.Time) bool {
 		return !s.hasFailed && !r.isRevoked(s.peer.Name) && (c.relayCount == 0 || s.isStayingRelay())
 	}
 	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
-	view := r.store.View()
+	view, confirmingName := r.store.View(), ""
 	for _, s := range r.sessions {
 		// Heads prove their ancestors only if no count has covered a clone's block.
 		if !isUsable(s) || hasRelay && !s.peer.IsRelay || !s.offer.hasAnnouncement || s.hasOtherState(view) {
@@ -105,10 +111,15 @@ func (c *CopyCheck) advanceProofs(now time.Time) bool {
 			proof = &copyProof{unconfirmed: c.heads, unconfirmedUnmerged: c.unmerged}
 			c.proofs[s] = proof
 		}
-		if proof.isComplete {
-			return true
+		if proof.isComplete || proof.asksForSecondRelay {
+			if c.relayCount < 2 || proof.isComplete && proof.asksForSecondRelay || confirmingName != "" && confirmingName != s.peer.Name {
+				return true
+			}
+			if confirmingName = s.peer.Name; !proof.asksForSecondRelay {
+				*proof = copyProof{unconfirmed: c.heads, unconfirmedUnmerged: c.unmerged, asksForSecondRelay: true}
+			}
 		}
-		s.requestCopyProof(now, view, proof, c.relayCount > 1)
+		s.requestCopyProof(now, view, proof)
 	}
 	return false
 }
@@ -118,12 +129,12 @@ func (r *Replica) isRevoked(name string) bool {
 }
 
 // requestCopyProof asks about the newest of proof.unconfirmed, which the peer is the most likely to lack.
-func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyProof, needsSecondRelay bool) {
+func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyProof) {
 	r, digest := s.replica, s.offer.latest.Digest
 	if proof.isQueryOpen || len(s.queries.open) >= maxOpenQueries || digest == proof.deniedDigest && now.Before(proof.retryAt) {
 		return
 	}
-	if digest == view.Digest() && !needsSecondRelay {
+	if digest == view.Digest() && !proof.asksForSecondRelay {
 		proof.unconfirmed = nil
 	}
 	asked := &proof.unconfirmed
@@ -133,7 +144,7 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 	first := max(0, len(*asked)-maxQueriedHeads)
 	proof.isQueryOpen = true
 	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: (*asked)[first:]}
-	if needsSecondRelay {
+	if proof.asksForSecondRelay {
 		query.Predicate = wire.PredicateOnTwoRelays
 	}
 	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {

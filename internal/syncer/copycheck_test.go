@@ -148,3 +148,22 @@ func TestCopyCheckOfARelayWaitsForTheFillOfItsPeer(t *testing.T) {
 		}
 	}
 }
+
+// Neither relay can ask the other, as with relays of a release that refuses wire.PredicateOnTwoRelays.
+func TestCopyCheckCountsTwoRelaysThatAreNotConnectedToEachOther(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	first, second, tablet := network.addNode("relay-1", true), network.addNode("relay-2", true), network.addNode("tablet", false)
+	tablet.write("report", 5)
+	first.copyLog(tablet)
+	second.copyLog(tablet)
+	network.connect(tablet, first)
+	check := tablet.NewCopyCheck()
+	check.RequireRelays(2)
+	network.requireIncompleteCheck(check, "only one relay is connected")
+	network.connect(tablet, second)
+	network.maintainUntil(time.Minute, "both relays have confirmed the heads", func() bool { return check.Poll(network.now) })
+	if check.Repeat(); check.Poll(network.now) {
+		t.Error("Poll = true after Repeat, expected new queries first")
+	}
+}

@@ -1,0 +1,99 @@
+package dagkv_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func TestWaitUntilCurrentCoversEveryDataset(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	office := fleet.openReady("office", identity.RoleRelay)
+	depot := fleet.openReady("depot", identity.RoleRelay, office)
+	fleet.createDataset("north", depot)
+	fleet.createDataset(dagkv.DefaultDataset, office)
+	fleet.enroll("tablet", identity.RoleTablet)
+	fleet.addGrant(office, "tablet", dagkv.DefaultDataset, "north")
+	tablet := fleet.open("tablet", identity.RoleTablet, office)
+	requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+	north, err := tablet.Dataset("north")
+	requireNoError(t, errors.Join(err, depot.Close()))
+	putValue(t, north, "key", "value")
+	requireNoError(t, tablet.WaitUntilDatasetCurrent(newTestContext(t)))
+	expectTimeout(t, tablet.WaitUntilCurrent)
+
+	depot = fleet.open("depot", identity.RoleRelay, tablet)
+	tablet.NotifyNetworkChanged()
+	requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+	requireValue(t, waitForDataset(t, depot, "north"), "key", "value")
+}
+
+func TestWaitUntilCurrentAwaitsTheFirstGrant(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.createDataset(dagkv.DefaultDataset, relay)
+	putValue(t, fleet.createDataset("north", relay), "key", "value")
+	tablet := fleet.open("tablet", identity.RoleTablet, relay)
+	waitForDatasets(t, tablet, "")
+	expectTimeout(t, tablet.WaitUntilCurrent)
+	ctx, result := newTestContext(t), make(chan error)
+	go func() { result <- tablet.WaitUntilCurrent(ctx) }()
+	fleet.addGrant(relay, "tablet", "north")
+	requireNoError(t, <-result)
+	north, err := tablet.Dataset("north")
+	requireNoError(t, err)
+	requireValue(t, north, "key", "value")
+}
+
+func TestWaitUntilCurrentNeedsTheSecondRelay(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	first := fleet.openReady("relay-1", identity.RoleRelay)
+	second := fleet.openReady("relay-2", identity.RoleRelay, first)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, first)
+	requireNoError(t, errors.Join(tablet.WaitUntilCurrent(newTestContext(t)), second.Close()))
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), putValue(t, tablet, "key", "value").Block))
+	expectTimeout(t, tablet.WaitUntilCurrent)
+	second = fleet.open("relay-2", identity.RoleRelay, first)
+	requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+	requireValue(t, second, "key", "value")
+}
+
+func TestWaitUntilCurrentGivesAWipedRelayTheCachedAttachments(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet, photo := fleet.openReady("tablet", identity.RoleTablet, relay), makePhoto(1, 300_000)
+	putPhoto(t, tablet, "photo", photo)
+	requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+	fleet.destroyDisk(relay)
+	fleet.open("relay", identity.RoleRelay)
+	tablet.NotifyNetworkChanged()
+	requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+	if fleet.findPhoto("relay", photo) == "" {
+		t.Error("WaitUntilCurrent has returned while only the tablet's cache has the attachment")
+	}
+}
+
+func TestOnlyRelayRefusesAWipeThatLosesAnAttachment(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.openReady("tablet", identity.RoleTablet, relay)
+	putPhoto(t, relay, "photo", makePhoto(1, 300_000))
+	requireErrorIs(t, relay.WaitUntilCurrent(newTestContext(t)), dagkv.ErrUnavailable)
+	_, err := relay.Delete(t.Context(), "photo")
+	requireNoError(t, errors.Join(err, relay.WaitUntilCurrent(newTestContext(t))))
+}
+
+// The grant arrives while the device erases its empty default dataset, or just after that.
+func TestWaitUntilReadyOutlastsALateGrantOfTheDefaultDataset(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.createDataset(dagkv.DefaultDataset, relay)
+	tablet := fleet.open("tablet", identity.RoleTablet, relay)
+	waitForDatasets(t, tablet, "")
+	grant := fleet.signGrants(makeGrant("tablet", dagkv.DefaultDataset))
+	requireNoError(t, relay.AddStatement(grant))
+	requireNoError(t, tablet.AddStatementWithoutApplying(grant))
+	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
+}
