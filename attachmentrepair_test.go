@@ -1,6 +1,8 @@
 package dagkv_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -95,4 +97,23 @@ func TestNewRelayFetchesDeletedAttachments(t *testing.T) {
 	expectVerifyProblem(t, first, "")
 	fleet.open("relay-2", identity.RoleRelay, first)
 	fleet.waitForPhoto("relay-2", photo, true)
+}
+
+func TestBackupWaitsForTheAttachmentsOfAConnectedRelay(t *testing.T) {
+	fleet := newTestFleet(t)
+	first, photo := fleet.openReady("relay-1", identity.RoleRelay), makePhoto(1, 200_000)
+	second := fleet.openReady("relay-2", identity.RoleRelay, first)
+	// The relay cannot store the content while a directory has the name of its partial file.
+	obstacle := filepath.Join(fleet.options["relay-2"].DataDirectory, "pinned", files.ComputeRef(photo).String()+".part")
+	requireNoError(t, os.MkdirAll(obstacle, 0o700))
+	putPhoto(t, first, "photo", photo)
+	waitForKey(t, second, "photo")
+	// The verification makes the relay read the reference.
+	expectVerifyProblem(t, second, "")
+	expectTimeout(t, func(ctx context.Context) error { return second.Backup(ctx, io.Discard) })
+	var archive bytes.Buffer
+	requireNoError(t, errors.Join(os.Remove(obstacle), second.Backup(newTestContext(t), &archive)))
+	if !bytes.Contains(archive.Bytes(), photo) {
+		t.Error("the backup lacks the attachment")
+	}
 }

@@ -1,19 +1,12 @@
 package attachment
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/files"
-	"github.com/norvane/dagkv/internal/fileutil"
-	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 const (
@@ -24,18 +17,15 @@ const (
 	maxScanInterval   = 24 * time.Hour
 	// minErasureMargin is how long an erasure may take before it is overdue, unless a quarter of the retention is longer.
 	minErasureMargin = 10 * time.Minute
-	// marksFileName is in the directory of the unpinned files. Its loss only postpones their collection.
-	marksFileName = "UNREFERENCED"
 )
 
 // collector follows the references in the state, and removes the files that have had none for the retention.
 // Service.mutex guards it, and only the maintenance task writes the fields of scans.
 type collector struct {
-	// marks has the time since which each unreferenced file has been so. savedMarks is the content of their file.
-	marks      map[files.Ref]time.Time
-	savedMarks []byte
-	// hasUnsavedMarks says that a mark has ended, or has come from a peer, since they were saved.
+	// marks has the unreferenced files. hasUnsavedMarks says that one was added or removed since marksSavedAt.
+	marks           map[files.Ref]mark
 	hasUnsavedMarks bool
+	marksSavedAt    time.Time
 	// used is not nil during a scan. It has the files that were written, offered or referred to since its start.
 	used      map[files.Ref]bool
 	overdueAt time.Time
@@ -52,95 +42,6 @@ type collector struct {
 	// A pass that has ended is complete if it has read all references.
 	startedPassCount, endedPassCount, completePassCount uint64
 	isPassRequested                                     bool
-}
-
-// unmark restarts the retention of a file.
-func (c *collector) unmark(ref files.Ref) {
-	c.hasUnsavedMarks = c.hasUnsavedMarks || c.isMarked(ref)
-	if delete(c.marks, ref); c.used != nil {
-		c.used[ref] = true
-	}
-}
-
-func (c *collector) isMarked(ref files.Ref) bool {
-	_, isMarked := c.marks[ref]
-	return isMarked
-}
-
-// listMarkAges returns wire.AttachmentQuery.UnreferencedMilliseconds for refs.
-func (s *Service) listMarkAges(refs []files.Ref) (ages []uint64) {
-	for i, ref := range refs {
-		s.mutex.Lock()
-		since, isMarked := s.collector.marks[ref]
-		s.mutex.Unlock()
-		if isMarked && s.findStore(ref) != nil {
-			if ages == nil {
-				ages = make([]uint64, len(refs))
-			}
-			ages[i] = uint64(max(1, time.Since(since).Milliseconds()))
-		}
-	}
-	return ages
-}
-
-// adoptMark continues the retention of a file that another relay has kept without a reference for age.
-func (s *Service) adoptMark(ref files.Ref, age time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if c := &s.collector; !c.isMarked(ref) && !c.used[ref] {
-		c.marks[ref], c.hasUnsavedMarks = time.Now().Round(0).Add(-age), true
-	}
-}
-
-func (s *Service) getMarksPath() string {
-	return s.config.Directory.GetChild(layout.AttachmentDirectoryName).Join(marksFileName)
-}
-
-// appendChecksum keeps a damaged time from ending a retention early.
-func appendChecksum(content []byte) []byte {
-	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
-}
-
-func (s *Service) loadMarks() {
-	c := &s.collector
-	c.marks = make(map[files.Ref]time.Time)
-	c.savedMarks, _ = fileutil.ReadFile(s.config.Directory.FS, s.getMarksPath())
-	content := c.savedMarks[:max(0, len(c.savedMarks)-crc32.Size)]
-	isIntact := bytes.Equal(appendChecksum(slices.Clone(content)), c.savedMarks)
-	for reader := codec.NewReader(content); isIntact && reader.Len() > 0 && reader.Err() == nil; {
-		ref := files.ReadRef(reader)
-		c.marks[ref] = time.UnixMilli(int64(reader.Uint()))
-	}
-}
-
-// saveMarks takes the mutex itself.
-func (s *Service) saveMarks() error {
-	c := &s.collector
-	var encoded []byte
-	s.mutex.Lock()
-	c.hasUnsavedMarks = false
-	for _, ref := range slices.SortedFunc(maps.Keys(c.marks), compareRefs) {
-		encoded = codec.AppendUints(ref.Append(encoded), uint64(c.marks[ref].UnixMilli()))
-	}
-	s.mutex.Unlock()
-	if len(encoded) > 0 {
-		encoded = appendChecksum(encoded)
-	}
-	if bytes.Equal(encoded, c.savedMarks) {
-		return nil
-	}
-	err := s.config.Directory.GetChild(layout.AttachmentDirectoryName).Create()
-	if err == nil {
-		err = fileutil.WriteFile(s.config.Directory.FS, s.getMarksPath(), encoded)
-	}
-	if err == nil {
-		c.savedMarks = encoded
-	}
-	return err
-}
-
-func (s *Service) getRetention() time.Duration {
-	return min(cmp.Or(s.config.RetentionAge, maxRetention), maxRetention)
 }
 
 // mayCollect is false on a relay that may lack a reference. No other relay can have one for the only relay,
@@ -245,7 +146,7 @@ func (s *Service) scanReferences() error {
 		err = s.collect()
 	}
 	s.updateErasureDeadline(entries)
-	if err = errors.Join(err, s.saveMarks(), s.compactInventory(saved, entries, unsavedBytes)); err != nil {
+	if err = errors.Join(err, s.compactInventory(saved, entries, unsavedBytes)); err != nil {
 		s.config.Logger.Warn("cannot collect the unreferenced attachments", "error", err)
 	}
 	return nil
@@ -273,16 +174,19 @@ func (s *Service) checkReferenced(referenced map[files.Ref]bool, entries []files
 
 // markUnreferenced follows a complete scan. It keeps the mark of a file that has not yet arrived, and gives up an absent file without a reference.
 func (s *Service) markUnreferenced(referenced map[files.Ref]bool, entries []files.Entry) {
-	c, now := &s.collector, time.Now().Round(0)
+	c, newMark := &s.collector, makeMark(0)
 	isUnreferenced := func(ref files.Ref) bool { return !referenced[ref] && !c.used[ref] }
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A mark from before the clock was set back must not wait for its former time.
-	maps.DeleteFunc(c.marks, func(ref files.Ref, since time.Time) bool { return referenced[ref] || since.After(now) })
+	for ref := range c.marks {
+		if referenced[ref] {
+			c.removeMark(ref)
+		}
+	}
 	markCount := len(c.marks)
 	for _, entry := range entries {
 		if isUnreferenced(entry.Ref) && !c.isMarked(entry.Ref) {
-			c.marks[entry.Ref] = now
+			c.addMark(entry.Ref, newMark)
 		}
 	}
 	for ref, entry := range s.record.entries {
@@ -292,7 +196,7 @@ func (s *Service) markUnreferenced(referenced map[files.Ref]bool, entries []file
 			s.record.removeEntry(ref)
 			s.notify()
 		case !c.isMarked(ref):
-			c.marks[ref] = now // Its file is gone.
+			c.addMark(ref, newMark) // Its file is gone.
 		}
 	}
 	for _, p := range s.peers {
@@ -305,15 +209,15 @@ func (s *Service) markUnreferenced(referenced map[files.Ref]bool, entries []file
 
 // collect removes the files whose retention has ended. It keeps an intact pinned one, which still has too few copies to survive until a revert.
 func (s *Service) collect() (err error) {
-	c, now, retention := &s.collector, time.Now().Round(0), s.getRetention()
+	c := &s.collector
 	s.mutex.Lock()
 	marks := maps.Clone(c.marks)
 	s.mutex.Unlock()
-	for ref, since := range marks {
+	for ref, m := range marks {
 		if s.restorePin(ref); s.pinned.IsDamaged(ref) && s.discardPin(ref, func(*pin) bool { return !c.used[ref] }) {
 			s.config.Logger.Warn("removed a damaged attachment that no value refers to", "attachment", ref)
 		}
-		if now.Sub(since) >= retention {
+		if s.getAge(m) >= s.getRetention() {
 			err = errors.Join(err, s.removeMarked(ref))
 		}
 	}
@@ -327,7 +231,7 @@ func (s *Service) updateErasureDeadline(entries []files.Entry) {
 	defer s.mutex.Unlock()
 	c.overdueAt = time.Time{}
 	for _, entry := range entries {
-		deadline := c.marks[entry.Ref].Add(age + max(age/4, minErasureMargin))
+		deadline := c.marks[entry.Ref].since.Add(age + max(age/4, minErasureMargin))
 		if age > 0 && c.isMarked(entry.Ref) && (c.overdueAt.IsZero() || deadline.Before(c.overdueAt)) {
 			c.overdueAt = deadline
 		}
@@ -351,7 +255,7 @@ func (s *Service) removeMarked(ref files.Ref) error {
 	} else if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.collector.marks, ref)
+		s.collector.removeMark(ref)
 		s.record.removeEntry(ref)
 	}
 	return err

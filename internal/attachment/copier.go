@@ -171,10 +171,10 @@ func (p *Peer) takeNewMarks() (refs []files.Ref) {
 	}
 	s, previous := p.service, p.lastMarkTime
 	p.hasNewMarks = false
-	for ref, since := range s.collector.marks {
-		if since.After(previous) && time.Since(since) < s.getRetention() {
-			if refs = append(refs, ref); since.After(p.lastMarkTime) {
-				p.lastMarkTime = since
+	for ref, m := range s.collector.marks {
+		if m.startedAt.After(previous) && s.getAge(m) < s.getRetention() {
+			if refs = append(refs, ref); m.startedAt.After(p.lastMarkTime) {
+				p.lastMarkTime = m.startedAt
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (s *Service) runPass() {
 			s.config.Logger.Debug("cannot read the references of attachments yet", "error", err)
 		}
 	}
-	s.saveChanges()
+	s.saveChanges(marksSaveInterval)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
@@ -97,13 +97,14 @@ func (s *Service) runPass() {
 	}
 }
 
-// saveChanges makes the changes of the record and the marks durable.
-func (s *Service) saveChanges() {
+// saveChanges makes the changes of the record and the marks durable. It saves the running times of the marks if that was last done interval ago.
+func (s *Service) saveChanges(interval time.Duration) {
+	c := &s.collector
 	s.mutex.Lock()
-	hasUnsavedMarks := s.collector.hasUnsavedMarks
+	areMarksDue := c.hasUnsavedMarks || len(c.marks) > 0 && time.Since(c.marksSavedAt) >= interval
 	s.mutex.Unlock()
 	err := s.appendInventory()
-	if hasUnsavedMarks {
+	if areMarksDue {
 		err = errors.Join(err, s.saveMarks())
 	}
 	if err != nil {

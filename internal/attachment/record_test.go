@@ -83,7 +83,7 @@ func TestRelayContinuesTheRetentionOfAnotherRelay(t *testing.T) {
 	requireNoError(t, s.refreshRecord(t.Context(), true))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if marks := s.collector.marks; !slices.Equal(answer.StoredBits, []bool{false, true, false}) || len(marks) != 1 || time.Since(marks[recent]) < 30*time.Minute {
+	if marks := s.collector.marks; !slices.Equal(answer.StoredBits, []bool{false, true, false}) || len(marks) != 1 || s.getAge(marks[recent]) < 30*time.Minute {
 		t.Errorf("the answer is %v, and the marks are %v", answer.StoredBits, marks)
 	}
 }
@@ -94,7 +94,7 @@ func TestRelayThatIsNotCurrentReportsAnOverdueErasure(t *testing.T) {
 	requireNoError(t, s.refreshRecord(t.Context(), true))
 	s.mutex.Lock()
 	isMarked := s.collector.isMarked(ref)
-	s.collector.marks[ref] = time.Now().Add(-2 * time.Hour)
+	s.collector.marks[ref] = makeMark(2 * time.Hour)
 	s.mutex.Unlock()
 	requireNoError(t, s.refreshRecord(t.Context(), true))
 	if status := s.GetStatus(); !isMarked || !s.Has(ref) || !status.IsErasureOverdue {

@@ -181,7 +181,7 @@ func (s *Service) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.tasks.Wait()
-	s.closeOnce.Do(s.saveChanges)
+	s.closeOnce.Do(func() { s.saveChanges(0) })
 }
 
 // GetStatus does not use the disk.

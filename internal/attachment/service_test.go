@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -116,7 +115,7 @@ func TestRetentionSurvivesARestartAndRestartsWithAWrite(t *testing.T) {
 	requireNoError(t, s.scanReferences())
 	s.mutex.Lock()
 	for _, ref := range refs[1:] {
-		s.collector.marks[ref] = time.Now().Add(-maxRetention)
+		s.collector.marks[ref] = makeMark(maxRetention)
 	}
 	s.mutex.Unlock()
 	requireNoError(t, s.saveMarks())

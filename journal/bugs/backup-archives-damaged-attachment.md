@@ -12,4 +12,4 @@
 
 **Cost.** A backup reads each attachment twice, and a relay scans its state once more. No backup succeeds while a referenced file is damaged or lost.
 
-**Tests.** `backup_archives_damaged_attachment`, `TestRelayReportsDamagedAndLostAttachmentsUntilTheirKeysAreDeleted`. No test covers the wait for another relay.
+**Tests.** `backup_archives_damaged_attachment`, `TestRelayReportsDamagedAndLostAttachmentsUntilTheirKeysAreDeleted`. `TestBackupWaitsForTheAttachmentsOfAConnectedRelay` covers the wait, but not its end after a minute.

@@ -1,0 +1,44 @@
+package attachment
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/files"
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+func TestOnlyARetentionAgeFollowsTheWallClock(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, c := range []struct {
+		retentionAge, wallAge, runningAge time.Duration
+		isExpired                         bool
+	}{
+		{0, 60 * day, day, false},
+		{0, -60 * day, 30 * day, true},
+		{7 * day, 7 * day, 0, true},
+		{7 * day, -60 * day, 7 * day, true},
+		{90 * day, 60 * day, day, false},
+		{90 * day, 90 * day, day, true},
+		{90 * day, 30 * day, 30 * day, true},
+	} {
+		s := &Service{config: Config{RetentionAge: c.retentionAge}}
+		if age := s.getAge(mark{makeMark(c.wallAge).since, makeMark(c.runningAge).startedAt}); (age >= s.getRetention()) != c.isExpired {
+			t.Errorf("%+v has the age %v", c, age)
+		}
+	}
+}
+
+func TestMarksWithoutRunningTimesKeepTheirDates(t *testing.T) {
+	host, ref, since := &testHost{disk: vfs.NewMem()}, files.ComputeRef(nil), time.Now().Add(-maxRetention).Truncate(time.Second)
+	content := appendChecksum(codec.AppendUints(ref.Append(nil), uint64(since.UnixMilli())))
+	requireNoError(t, errors.Join(host.disk.MkdirAll("attachments", 0o700), fileutil.WriteFile(host.disk, "attachments/"+marksFileName, content)))
+	s := openService(t, host, true)
+	if m := s.collector.marks[ref]; !m.since.Equal(since) || s.getAge(m) > time.Hour {
+		t.Errorf("the mark is %+v", m)
+	}
+}
