@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/historyfile"
 	"github.com/norvane/dagkv/internal/keyhistory"
 	"github.com/norvane/dagkv/internal/revert"
@@ -37,7 +38,11 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 // storage, also after an error. A malformed file, another dataset, or a block that cannot be placed gives ErrInvalid.
 // It stops with ErrTooLarge once the replica has over 16,384 heads.
 func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) {
-	return historyfile.Import(ctx, n.table, input)
+	var genesis block.ID
+	if descriptor := n.statements.Set.GetDescriptor(n.name); descriptor != nil {
+		genesis = descriptor.GetGenesisID()
+	}
+	return historyfile.Import(ctx, n.table, genesis, input)
 }
 
 // RevertOptions selects the writes that Revert undoes. Author and Since are required.

@@ -24,10 +24,10 @@ const maxImportedHeads = 16 << 10
 
 var errUnplacedBlocks = fmt.Errorf("%w: the file has format 1 blocks that this node may have merged and pruned: import it on a node with complete history", api.ErrInvalid)
 
-// Import implements dagkv.Node.ImportHistory.
-func Import(ctx context.Context, table *keyvalue.Table, input io.Reader) (int, error) {
+// Import implements dagkv.Node.ImportHistory. genesis is that of the dataset's descriptor, or zero.
+func Import(ctx context.Context, table *keyvalue.Table, genesis block.ID, input io.Reader) (int, error) {
 	im := &historyImporter{
-		table: table, dots: car.NewDotTable(table.DataDirectory, importDotRunLength),
+		table: table, genesis: genesis, dots: car.NewDotTable(table.DataDirectory, importDotRunLength),
 		entries: make(map[block.Hash]tableEntry), hashPrefixes: make(map[uint64]bool), unplacedTips: make(map[block.Hash]bool),
 	}
 	defer im.dots.Close()
@@ -48,6 +48,7 @@ type tableEntry struct {
 
 type historyImporter struct {
 	table   *keyvalue.Table
+	genesis block.ID
 	builder pack.Builder
 	// dots has each earlier block of the file.
 	dots *car.DotTable
@@ -102,6 +103,10 @@ func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canoni
 	content, parents, err := block.Decode(canonical)
 	if err != nil {
 		return fmt.Errorf("it is not a block that this release of dagkv reads; the file may be from another program: %w", err)
+	}
+	// An empty store takes any block without parents for its genesis.
+	if len(parents) == 0 && im.genesis != (block.ID{}) && hash.ID() != im.genesis {
+		return fmt.Errorf("%w: %s is not the genesis block of the descriptor of %q", store.ErrForeignDataset, hash, im.table.DatasetName)
 	}
 	// A pack names each hash once.
 	if _, isNamed := im.entries[hash]; isNamed || !im.builder.HasRoom(content, pack.TargetBytes) {
