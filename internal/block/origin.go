@@ -44,10 +44,11 @@ func DecodeOrigin(encoded *[OriginBytes]byte) *Origin {
 // IsCarrier reports whether b repeats the operations of another block under their original versions.
 func (b *Block) IsCarrier() bool { return b.Origin != nil }
 
-// MayBeForwarded reports whether b is a carrier without an origin dot, as a forwarder writes. Its operations may then supersede
-// other versions than those of its original, and its time may be that of a raised version.
-func (b *Block) MayBeForwarded() bool {
-	return b.IsCarrier() && b.Origin.Dot.IsLegacy() && !b.Origin.IsAncestor
+// MayLackPredecessors reports whether b may be a carrier that was made from live versions instead of a block. Its operations may then supersede
+// other versions than those of its original, and its time may be that of a raised version. A forwarder writes such carriers without
+// an origin dot, and a store that has lost a block writes one for each version, with the time of that.
+func (b *Block) MayLackPredecessors() bool {
+	return b.IsCarrier() && !b.Origin.IsAncestor && (b.Origin.Dot.IsLegacy() || len(b.Operations) == 1 && b.Operations[0].Time == 0)
 }
 
 // GetOriginalDot returns the dot of the block that has first written the versions of b.

@@ -146,9 +146,9 @@ type Step struct {
 	// HasContent holds for a version that is live or whose block is stored. HasBlock holds for the latter, which has supersedes.
 	HasContent, HasBlock bool
 	SupersededVersions   []block.Version
-	// IsForwarded says that the version may come from another dataset. Its direct predecessors are then unknown:
+	// HasUnknownPredecessors says that the version may come from another dataset, or from the index of a store that had lost its block.
 	// SupersededVersions may omit them, and may have earlier ones, also without a block in this dataset.
-	IsForwarded bool
+	HasUnknownPredecessors bool
 	// WriteTime is the time of the block, which a superseded version from a fast clock does not raise. Without the block it is Time.
 	WriteTime time.Time
 }
@@ -237,14 +237,14 @@ func (w *Walk) addStoredPending(versions []block.Version) error {
 	return nil
 }
 
-// isTruncatedAt reports whether step is forwarded, or its block is not stored, or that of a version that it superseded.
+// isTruncatedAt reports whether step has unknown predecessors, or its block is not stored, or that of a version that it superseded.
 func (w *Walk) isTruncatedAt(step Step) (bool, error) {
 	for _, version := range step.SupersededVersions {
 		if isUnstored, err := w.isUnstored(version); isUnstored || err != nil {
 			return isUnstored, err
 		}
 	}
-	return !step.HasBlock || step.IsForwarded, nil
+	return !step.HasBlock || step.HasUnknownPredecessors, nil
 }
 
 func (w *Walk) mayLackBlocks() bool {
@@ -259,10 +259,10 @@ func (w *Walk) isUnstored(version block.Version) (bool, error) {
 	return w.lacksBlock(version)
 }
 
-// OmitForeignVersions removes from the superseded versions of a forwarded step those that this dataset has never had.
+// OmitForeignVersions removes from the superseded versions of a step with unknown predecessors those that this dataset has never had.
 // A replica that may lack blocks cannot tell them from pruned ones, and keeps them.
 func (w *Walk) OmitForeignVersions(step *Step) error {
-	if !step.IsForwarded || w.mayLackBlocks() {
+	if !step.HasUnknownPredecessors || w.mayLackBlocks() {
 		return nil
 	}
 	w.Store.LockPositions()
@@ -315,7 +315,7 @@ func (w *Walk) ReadBlock(position uint64, version block.Version, step *Step) (er
 	if found && content.GetVersion(index, hash) == version {
 		operation := &content.Operations[index]
 		step.HasBlock, step.Position, step.SupersededVersions, step.WriteTime = true, position, operation.Supersedes, api.ConvertBlockTime(content.Time)
-		step.IsForwarded = content.MayBeForwarded()
+		step.HasUnknownPredecessors = content.MayLackPredecessors()
 		step.setContent(store.Content{Author: content.Author, Value: operation.Value}, operation.Deleted)
 	}
 	return nil

@@ -131,7 +131,7 @@ func (d *documentReverter) undoPatches() error {
 	d.walk.Start(d.table.Store, d.key, d.live)
 	d.walk.AddPending(d.heads)
 	var unselected []block.Version
-	hasForwarded := false
+	mayHaveHiddenEdits := false
 	for len(d.walk.Pending) > 0 {
 		version := d.walk.RemoveNext()
 		if !d.isSelected(d.options.Author, api.ConvertBlockTime(version.Time)) {
@@ -139,9 +139,9 @@ func (d *documentReverter) undoPatches() error {
 			continue
 		}
 		step, err := d.readVersion(version)
-		switch hasForwarded = hasForwarded || step.IsForwarded; {
+		switch mayHaveHiddenEdits = mayHaveHiddenEdits || step.HasUnknownPredecessors; {
 		case err != nil:
-		case step.IsForwarded && d.isSelected(step.Author, step.WriteTime): // checkForwardedEdits finds those of its edits that remain.
+		case step.HasUnknownPredecessors && d.isSelected(step.Author, step.WriteTime): // checkHiddenEdits finds those of its edits that remain.
 		case d.isSelected(step.Author, step.WriteTime):
 			err = d.undoVersion(step)
 		case !step.HasBlock && d.gapEnd > d.unselectedEnd:
@@ -164,15 +164,15 @@ func (d *documentReverter) undoPatches() error {
 			d.reversion.Exclude(&parsed)
 		}
 	}
-	if hasForwarded {
-		return d.checkForwardedEdits(unselected)
+	if mayHaveHiddenEdits {
+		return d.checkHiddenEdits(unselected)
 	}
 	return nil
 }
 
-// checkForwardedEdits fails if the document has an edit since options.Since whose writer has written none of the versions unselected.
+// checkHiddenEdits fails if the document has an edit since options.Since whose writer has written none of the versions unselected.
 // A forwarded version has the edits of the versions that it had merged in its source, and their authors are unknown here.
-func (d *documentReverter) checkForwardedEdits(unselected []block.Version) error {
+func (d *documentReverter) checkHiddenEdits(unselected []block.Version) error {
 	writers := d.reversion.Document.ListWritersSince(d.getSinceMillis())
 	var parsed document.Document
 	for i := 0; i < len(unselected) && len(writers) > 0; i++ {

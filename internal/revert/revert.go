@@ -274,7 +274,7 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 		if operation.Purged || !isNew(index) && (r.gapEnd == 0 || r.isListed[string(operation.Key)]) {
 			continue
 		}
-		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) && !content.MayBeForwarded() {
+		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) && !content.MayLackPredecessors() {
 			r.extendChain(operation, content.GetVersion(index, &source.Hashes()[blockIndex]))
 		} else if err := r.addKey(operation.Key, len(r.keys) == listedCount); err != nil {
 			return err
@@ -514,7 +514,7 @@ func (r *reverter) checkSelected(step keyhistory.Step) error {
 		return errHistoryPruned
 	case r.ambiguousPositions.Contains(step.Position):
 		return errAmbiguousTime
-	case step.IsForwarded:
+	case step.HasUnknownPredecessors:
 		return errHistoryPruned
 	}
 	return nil
