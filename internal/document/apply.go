@@ -90,7 +90,7 @@ func (a *applier) applyMembers(members *memberList, parent edit) (leastRank uint
 		if child.previous = nil; a.hasPrevious {
 			child.previous = previous.findMemberOrEmpty(change.name).value
 		}
-		if a.hasPrevious && areValuesEqual(child.value, child.previous) {
+		if a.hasPrevious && areValuesEquivalent(child.value, child.previous) {
 			continue
 		}
 		if isNull(child.value) && !child.keepsNulls {
@@ -134,7 +134,7 @@ func (n *node) hasValue(value []byte) bool {
 	if !n.isPresent() {
 		return value == nil
 	}
-	return areValuesEqual(n.appendValue(nil), value)
+	return areValuesEquivalent(n.appendValue(nil), value)
 }
 
 func (a *applier) setLeaf(n *node, change edit) (rank uint64, err error) {

@@ -36,20 +36,6 @@ func isInteger(value []byte) bool {
 	return len(digits) > 0 && len(digits) <= maxDigits && len(bytes.TrimLeft(digits, "0123456789")) == 0
 }
 
-// areValuesEqual compares two compact values by their text, apart from the order of members.
-func areValuesEqual(a, b []byte) bool {
-	if isEqual := bytes.Equal(a, b); isEqual || !isObject(a) || !isObject(b) {
-		return isEqual
-	}
-	first, second := parseMembers(a), parseMembers(b)
-	for _, member := range first.All() {
-		if other := second.findMember(member.name); other == nil || !areValuesEqual(member.value, other.value) {
-			return false
-		}
-	}
-	return first.count == second.count
-}
-
 // appendPointer appends one segment of a JSON Pointer.
 func appendPointer(pointer, name []byte) []byte {
 	if pointer = append(pointer, '/'); bytes.IndexByte(name, '~') >= 0 || bytes.IndexByte(name, '/') >= 0 {

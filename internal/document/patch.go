@@ -183,7 +183,7 @@ func (p *Patch) IsEmpty() bool {
 
 // HasDifference reports false for a patch whose object equals its previous value.
 func (p *Patch) HasDifference() bool {
-	return p.previous == nil || !areValuesEqual(p.object, p.previous)
+	return p.previous == nil || !areValuesEquivalent(p.object, p.previous)
 }
 
 // IgnorePrevious makes p write all its leaves, which suits a key without a value. It reports whether the previous value had a member.
