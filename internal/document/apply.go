@@ -1,7 +1,6 @@
 package document
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -27,7 +26,7 @@ type Result struct {
 func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, error) {
 	d.ensureResolved()
 	d.revertStamp = nil
-	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, Result: Result{ReplacedTime: d.origin.time}}
+	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: d.origin.time}}
 	for _, addition := range patch.additions {
 		if err := a.addAmount(d, addition); err != nil {
 			return Result{}, err
@@ -47,8 +46,8 @@ func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, err
 // applier decides each edit by what the last resolve has found, so it does not see the other edits of its patch.
 type applier struct {
 	Result
-	dot                        Dot
-	isConditional, hasPrevious bool
+	dot                                   Dot
+	isConditional, hasPrevious, isNewEdit bool
 	// path is the JSON Pointer of the current edit.
 	path []byte
 }
@@ -140,12 +139,7 @@ func (n *node) hasValue(value []byte) bool {
 func (a *applier) setLeaf(n *node, change edit) (rank uint64, err error) {
 	written := entry{dot: a.dot, value: change.value, rank: change.rank}
 	if change.isConcurrent {
-		// A repeated import adds no further entry.
-		b := n.expand()
-		isReported := slices.ContainsFunc(b.entries, func(e entry) bool { return e.kind == kindSet && e.isConflict && bytes.Equal(e.value, change.value) })
-		if !isReported && !n.hasValue(change.value) {
-			b.entries, a.HasEdits = append(b.entries, written), true
-		}
+		a.addConcurrentEntry(n, written)
 		return noRank, nil
 	}
 	if err := a.replaceNode(n, change.rank); err != nil {
@@ -157,6 +151,25 @@ func (a *applier) setLeaf(n *node, change edit) (rank uint64, err error) {
 		n.collapse(written)
 	}
 	return uint64(change.rank), nil
+}
+
+// addConcurrentEntry adds written beside the entries of n. A repeated import adds no further one, unless it has a higher rank.
+func (a *applier) addConcurrentEntry(n *node, written entry) {
+	b := n.expand()
+	isCovering := func(e entry) bool {
+		return e.kind == kindSet && e.rank >= written.rank && areValuesEquivalent(e.value, written.value)
+	}
+	// An entry with the total of a counter would turn its additions into conflicts.
+	isCounter := slices.ContainsFunc(b.entries, func(e entry) bool { return e.isCounted() })
+	if (isCounter || b.winner < 0 || b.isObject) && n.hasValue(written.value) || !a.isNewEdit && slices.ContainsFunc(b.entries, isCovering) {
+		return
+	}
+	if a.HasEdits = true; !isCounter {
+		b.removeEntries(func(e *entry) bool {
+			return e.canWin() && compareStamps(e, &written) < 0 && areValuesEquivalent(e.value, written.value)
+		})
+	}
+	b.entries = append(b.entries, written)
 }
 
 // replaceNode is replaceEntries for n and its descendants.

@@ -124,6 +124,7 @@ func (f *modelFleet) Write(index int, request documenttest.Request) bool {
 	f.now += []int64{0, 1, 50}[f.random.IntN(3)]
 	patch, err := ParsePatch(PatchOptions{Object: request.Patch, Previous: request.Previous, Ranks: request.Ranks, Replace: request.Replace, Add: request.Add})
 	requireNoError(f.t, err)
+	patch.IsNewEdit = f.versionCount%2 == 0
 	d, merged := f.mergeVersions(live)
 	dot := f.drawDot(device, d)
 	result, err := d.Apply(patch, dot, request.IsConditional)

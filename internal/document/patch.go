@@ -27,6 +27,9 @@ type PatchOptions struct {
 
 // Patch is a valid PatchOptions.
 type Patch struct {
+	// IsNewEdit says that p is no row of an import, which may be repeated. A concurrent edit then counts even if the leaf has an equal one.
+	IsNewEdit bool
+
 	object, previous []byte
 	isWhole          bool
 	root             pathOptions

@@ -67,6 +67,8 @@ type patcher struct {
 	table *Table
 	// startTime dates the edits, so that a wait does not make them newer than a write that starts meanwhile.
 	startTime time.Time
+	// isNewEdit is that of document.Patch.
+	isNewEdit bool
 	// isStale says that a condition has failed because the versions of a patched key had changed.
 	isStale bool
 	// usedDots are those of the operations whose conditions have held.
@@ -88,7 +90,7 @@ type patchBatch struct {
 
 // writePatches writes a valid batch that has at least one patch.
 func (t *Table) writePatches(ctx context.Context, guard *store.RaceGuard, operations []api.Operation, commitTime time.Time) (*store.Write, error) {
-	batch := &patchBatch{patcher: patcher{table: t, startTime: instance.GetWriteTime(ctx)}, operations: operations}
+	batch := &patchBatch{patcher: patcher{table: t, startTime: instance.GetWriteTime(ctx), isNewEdit: true}, operations: operations}
 	predecessors, leaveQueue := t.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	t.waitForCommitTime(ctx, commitTime)
@@ -156,6 +158,7 @@ func (p *patcher) buildOperation(ctx context.Context, target *store.Operation, o
 		if err != nil {
 			return err
 		}
+		patch.IsNewEdit = p.isNewEdit
 		applyPatch := func(live []store.Entry) (err error) {
 			hasEdits, err = p.applyPatch(target, operation, patch, live)
 			return convertDocumentError(operation.Key, err)
