@@ -17,7 +17,8 @@ const noRank = math.MaxUint64
 type Result struct {
 	// HasEdits says that the dot is used.
 	HasEdits bool
-	// ReplacedTime is the latest time of the origin, of the entries that the patch has replaced, and of the values to which it has added.
+	// ReplacedTime is the latest time of the origin, of the entries that the patch has replaced or competes with, of the values to which
+	// it has added, and of the nested objects to which it has added a member. It is at least 1, also for a document that a patch has created.
 	ReplacedTime uint64
 }
 
@@ -26,7 +27,7 @@ type Result struct {
 func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, error) {
 	d.ensureResolved()
 	d.revertStamp = nil
-	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: d.origin.time}}
+	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: max(d.origin.time, 1)}}
 	for _, addition := range patch.additions {
 		if err := a.addAmount(d, addition); err != nil {
 			return Result{}, err
@@ -118,6 +119,13 @@ func (a *applier) applyEdit(n *node, change edit) (leastRank uint64, err error) 
 	}
 	hidesChildren := n.isDefined() && !n.isObject()
 	b := n.expand()
+	for member := range splitMembers(change.value) {
+		// A later patch may have replaced the object whole.
+		if !b.children.findMemberOrEmpty(member.name).isDefined() {
+			a.recordTimes(n)
+			break
+		}
+	}
 	if leastRank, err = a.applyMembers(&b.children, change); err != nil || leastRank == noRank {
 		return leastRank, err
 	}
@@ -126,6 +134,16 @@ func (a *applier) applyEdit(n *node, change edit) (leastRank uint64, err error) 
 		b.children.getMember(i).visitBranches(a.overrideEntries)
 	}
 	return leastRank, a.replaceEntries(b, uint32(leastRank))
+}
+
+// recordTimes raises ReplacedTime to the entries of n and of its descendants, apart from those of this patch.
+func (a *applier) recordTimes(n *node) {
+	n.containsEntry(func(e *entry) bool {
+		if e.dot != a.dot {
+			a.ReplacedTime = max(a.ReplacedTime, e.dot.time)
+		}
+		return false
+	})
 }
 
 // hasValue reports whether the visible value of n is value, where nil means absent.
@@ -139,6 +157,7 @@ func (n *node) hasValue(value []byte) bool {
 func (a *applier) setLeaf(n *node, change edit) (rank uint64, err error) {
 	written := entry{dot: a.dot, value: change.value, rank: change.rank}
 	if change.isConcurrent {
+		a.recordTimes(n)
 		a.addConcurrentEntry(n, written)
 		return noRank, nil
 	}

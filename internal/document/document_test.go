@@ -443,3 +443,22 @@ func FuzzPatch(f *testing.F) {
 		}
 	})
 }
+
+func TestReplacedTimeCoversTheEditsThatAPatchAlters(t *testing.T) {
+	later := patchValues(t, Dot{1, 500}, PatchOptions{Object: []byte(`{"status":"on hold","assignment":{"contractor":"acme"}}`), Replace: []string{"/assignment"}},
+		`{"status":"on site","assignment":{"team":"north"}}`)
+	for _, test := range []struct {
+		options  PatchOptions
+		expected uint64
+	}{
+		{PatchOptions{Object: []byte(`{"status":"completed"}`), Previous: []byte(`{"status":"on site"}`)}, 500},
+		{PatchOptions{Object: []byte(`{"assignment":{"technician":"ana"}}`)}, 500},
+		{makePatch(`{"note":"unrelated"}`), 7},
+	} {
+		patch, err := ParsePatch(test.options)
+		requireNoError(t, err)
+		if result, err := mergeValues(t, later).Apply(patch, Dot{2, 600}, false); err != nil || result.ReplacedTime != test.expected {
+			t.Errorf("the patch %s has the result %+v and the error %v, expected ReplacedTime %d", test.options.Object, result, err, test.expected)
+		}
+	}
+}
