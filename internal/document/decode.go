@@ -11,6 +11,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+// maxNodeCount bounds the nested members that only the stamps of a version have.
+const maxNodeCount = 1 << 17
+
 // stampDecoder reads the member StampsName into a document that has the visible members. After a failure its results are arbitrary.
 type stampDecoder struct {
 	document  *Document
@@ -172,7 +175,6 @@ func (s *stampDecoder) readDot(tuple [3][]byte) (e entry) {
 
 // findNode returns the node of a JSON Pointer without its first slash, and its parent, which is nil at the top level. It adds missing nodes.
 func (s *stampDecoder) findNode(path []byte) (found, parent *node) {
-	const maxNodeCount = 1 << 17
 	members, depth := &s.document.members, 0
 	for segment := range bytes.SplitSeq(path, []byte("/")) {
 		if parent = found; parent != nil {

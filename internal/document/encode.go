@@ -15,6 +15,14 @@ const baseIndex, legacyIndex = -1, -2
 func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	const envelopeBytes, writerBytes = 512, 32
 	d.ensureResolved()
+	absentCount := 0
+	for _, member := range d.members.All() {
+		count, _ := member.countAbsentDescendants()
+		absentCount += count
+	}
+	if absentCount > maxNodeCount {
+		return nil, fmt.Errorf("%w: it has %d nested members that are removed or hidden, limit %d", ErrTooLarge, absentCount, maxNodeCount)
+	}
 	e := &stampEncoder{vector: &d.vector, maxBytes: maxBytes}
 	e.buffer = appendMembers(make([]byte, 0, countBytes(&d.members)+envelopeBytes+writerBytes*len(d.vector.dots)), &d.members)
 	if len(e.buffer) > len("{") {
@@ -35,6 +43,21 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: it has over %d bytes with its stamps and conflicts", ErrTooLarge, maxBytes)
 	}
 	return e.buffer, nil
+}
+
+// countAbsentDescendants returns how many nodes below n a parser adds for the stamps, and whether n or a descendant has an entry.
+func (n *node) countAbsentDescendants() (count int, hasEntry bool) {
+	if n.branch == nil {
+		return 0, !n.isEmpty()
+	}
+	for _, child := range n.branch.children.All() {
+		childCount, childHasEntry := child.countAbsentDescendants()
+		if count += childCount; childHasEntry && !child.isPresent() {
+			count++
+		}
+		hasEntry = hasEntry || childHasEntry
+	}
+	return count, hasEntry || len(n.branch.entries) > 0
 }
 
 type stampEncoder struct {
