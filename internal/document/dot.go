@@ -2,8 +2,9 @@ package document
 
 import (
 	"cmp"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -45,7 +46,10 @@ func (d *Document) NextDot(last Dot, clock int64) Dot {
 	if index := d.vector.findWriter(last.writer); index >= 0 && d.vector.dots[index] == last && time+maxClockStepMillis > last.time {
 		return Dot{last.writer, max(time, last.time+1)}
 	}
-	return Dot{1 + rand.Uint64N(legacyWriter-1), time}
+	// The kernel reseeds in a cloned virtual machine. A generator in the process would give both clones the same writer.
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It cannot fail.
+	return Dot{1 + binary.LittleEndian.Uint64(random[:])%(legacyWriter-1), time}
 }
 
 // versionVector has the last dot of each writer, in the order in which the writers were added.
