@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/norvane/dagkv"
@@ -105,6 +106,10 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 	current, err := s.getWithSlot(x, operation.Key, false)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
+	}
+	// The tag of /v1/documents also covers the puts that have lost.
+	if index := slices.IndexFunc(tags, func(tag string) bool { return strings.HasPrefix(strings.Trim(tag, `"`), string(current.Version)+"-") }); index >= 0 && !containsVersion(tags, current.Version) {
+		current.Version = dagkv.Version(strings.Trim(tags[index], `"`))
 	}
 	if !containsVersion(tags, current.Version) {
 		return operation, newVersionMismatchError(operation.Key, current.Version)

@@ -211,7 +211,7 @@ func (s *documentScanner) readDocument(scanner *store.Scanner, key []byte, live 
 
 // readRecord is a recordReader for any key, which merges a patched one.
 func (s *documentScanner) readRecord(scanner *store.Scanner, key []byte, live []store.Entry) (api.Record, error) {
-	record, err := MakeRawRecord(key, live, scanner.ReadContent)
+	record, err := makeUnmergedRecord(key, live, scanner.ReadContent)
 	if err != nil || !document.MayHaveStamps(record.Value) {
 		return record, err
 	}

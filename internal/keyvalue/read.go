@@ -16,7 +16,7 @@ func (t *Table) Get(ctx context.Context, key string) (record api.Record, err err
 	hasSlot := false
 	readRecord := func(live []store.Entry) (err error) {
 		readContent := t.NewContentReader([]byte(key))
-		if record, err = MakeRawRecord([]byte(key), live, readContent); err != nil || !document.MayHaveStamps(record.Value) {
+		if record, err = makeUnmergedRecord([]byte(key), live, readContent); err != nil || !document.MayHaveStamps(record.Value) {
 			return err
 		}
 		if !hasSlot && needsDocumentSlot(live, record.Value) {
@@ -98,6 +98,28 @@ func MakeRawRecord(key []byte, live []store.Entry, readContent ContentReader) (a
 	content, err := readContent(live[0])
 	record.Value = CopyValue(live[0], content)
 	return record, err
+}
+
+// makeUnmergedRecord is MakeRawRecord, with the version of a document if a patch has lost to a put or a delete. A condition then notices that patch.
+func makeUnmergedRecord(key []byte, live []store.Entry, readContent ContentReader) (api.Record, error) {
+	record, err := MakeRawRecord(key, live, readContent)
+	if len(live) == 1 || err != nil || document.MayHaveStamps(record.Value) {
+		return record, err
+	}
+	for _, entry := range slices.Backward(live[1:]) {
+		if entry.Deleted {
+			continue
+		}
+		content, err := readContent(entry)
+		if err != nil {
+			return record, err
+		}
+		if memorylimit.PaceAllocation(len(content.Value)); document.MayHaveStamps(content.Value) {
+			record.Version = api.CombineVersions(ListVersions(live))
+			break
+		}
+	}
+	return record, nil
 }
 
 // CopyValue returns nil only for a tombstone.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
@@ -159,17 +161,32 @@ func (t *Table) prepareBatch(ctx context.Context, operations []api.Operation) ([
 		if err := preparePut(operation); err != nil {
 			return nil, err
 		}
-		if operation.IfVersion != "" && len(operation.IfVersions) == 0 && !t.isUnpatchedWinner(ctx, operation.Key, operation.IfVersion) {
-			operation.IfVersion, operation.IfVersions = "", []api.Version{operation.IfVersion}
+		if operation.IfVersion != "" && len(operation.IfVersions) == 0 {
+			if operation.IfVersions = t.listRequiredVersions(ctx, operation.Key, operation.IfVersion); operation.IfVersions != nil {
+				operation.IfVersion = ""
+			}
 		}
 	}
 	return operations, nil
 }
 
-// isUnpatchedWinner reports whether version wins and has no stamps, so that a read of it has merged no other version.
-func (t *Table) isUnpatchedWinner(ctx context.Context, key string, version api.Version) bool {
-	record, err := t.GetRaw(ctx, key)
-	return (err == nil || errors.Is(err, api.ErrNotFound)) && record.Version == version && !HasStamps(record.Value)
+// listRequiredVersions returns the IfVersions that stand for the IfVersion version, or nil if a read has described only the winner.
+// For a JSON object without patches those are the present versions, so that a patch which arrives before the commit is noticed too.
+func (t *Table) listRequiredVersions(ctx context.Context, key string, version api.Version) []api.Version {
+	required := []api.Version{version}
+	// After an error, the commit compares all live versions.
+	_ = t.UseVersions(ctx, key, func(live []store.Entry) error {
+		record, err := makeUnmergedRecord([]byte(key), live, t.NewContentReader([]byte(key)))
+		switch {
+		case err != nil || record.Version != version || HasStamps(record.Value):
+		case jsontext.Value(record.Value).Kind() == '{':
+			required = ListVersions(live)
+		default:
+			required = nil
+		}
+		return err
+	})
+	return required
 }
 
 func validateBatch(operations []api.Operation) error {
