@@ -45,12 +45,22 @@ func (d *Document) CountConflicts() (count int) {
 
 // ListConflicts returns the conflicts in the order of their paths and times. After maxBytes of them, one truncation stands for the rest.
 func (d *Document) ListConflicts(maxBytes int) (conflicts []Conflict, sizeBytes int) {
+	return d.selectConflicts(maxBytes, func(*entry) bool { return true })
+}
+
+// ListLostEdits returns the values and removals that the patch of the parsed version has written, and that have lost at once.
+func (d *Document) ListLostEdits(maxBytes int) []Conflict {
+	conflicts, _ := d.selectConflicts(maxBytes, func(e *entry) bool { return e.kind == kindSet && slices.Contains(d.lastEdits, e.dot) })
+	return slices.DeleteFunc(conflicts, func(conflict Conflict) bool { return conflict.IsTruncated })
+}
+
+func (d *Document) selectConflicts(maxBytes int, isSelected func(*entry) bool) (conflicts []Conflict, sizeBytes int) {
 	const conflictOverheadBytes = 128
 	d.ensureResolved()
 	isComplete := visitNodes(&d.members, nil, func(path []byte, n *node) bool {
 		for i := 0; n.branch != nil && i < len(n.branch.entries); i++ {
 			e := &n.branch.entries[i]
-			if !e.isConflict {
+			if !e.isConflict || !isSelected(e) {
 				continue
 			}
 			if sizeBytes += len(path) + len(e.value) + conflictOverheadBytes; sizeBytes > maxBytes {

@@ -85,6 +85,24 @@ type Change struct {
 	Path string  `json:"path"`
 	Old  *string `json:"old,omitzero"`
 	New  *string `json:"new,omitzero"`
+	// IsConflict says that the edit has lost to one that its author's device already had. It has no Old.
+	IsConflict bool `json:"is_conflict,omitzero"`
+}
+
+// listLostChanges returns the edits of version that are conflicts in that version itself.
+func listLostChanges(version dagkv.KeyVersion) (changes []Change) {
+	var parsed document.Document
+	if !document.MayHaveConflicts(version.Value) || parsed.Parse(version.Value, 0) != nil {
+		return nil
+	}
+	for _, conflict := range parsed.ListLostEdits(maxPageBytes) {
+		change := Change{Path: conflict.Path, IsConflict: true}
+		if conflict.Value != nil {
+			change.New = new(formatText(conflict.Value))
+		}
+		changes = append(changes, change)
+	}
+	return changes
 }
 
 func compareLeaves(before, after []leaf) (changes []Change) {
@@ -94,15 +112,15 @@ func compareLeaves(before, after []leaf) (changes []Change) {
 	}
 	for _, current := range after {
 		if oldValue, existed := oldValues[current.path]; !existed {
-			changes = append(changes, Change{current.path, nil, new(formatText(current.value))})
+			changes = append(changes, Change{Path: current.path, New: new(formatText(current.value))})
 		} else if !bytes.Equal(oldValue, current.value) {
-			changes = append(changes, Change{current.path, new(formatText(oldValue)), new(formatText(current.value))})
+			changes = append(changes, Change{Path: current.path, Old: new(formatText(oldValue)), New: new(formatText(current.value))})
 		}
 		delete(oldValues, current.path)
 	}
 	for _, old := range before {
 		if _, isRemoved := oldValues[old.path]; isRemoved {
-			changes = append(changes, Change{old.path, new(formatText(old.value)), nil})
+			changes = append(changes, Change{Path: old.path, Old: new(formatText(old.value))})
 		}
 	}
 	return changes

@@ -247,7 +247,7 @@ func describeEdit(version dagkv.KeyVersion, superseded map[dagkv.Version]dagkv.K
 		bases = append(bases, base)
 	}
 	if edit.IsCompared = len(bases) > 0 || !version.Truncated; edit.IsCompared && !version.Deleted {
-		edit.Changes = compareLeaves(mergeLeaves(bases...), mergeLeaves(version))
+		edit.Changes = append(compareLeaves(mergeLeaves(bases...), mergeLeaves(version)), listLostChanges(version)...)
 		edit.ChangeCount = len(edit.Changes)
 	}
 	return edit
@@ -257,7 +257,9 @@ func describeEdit(version dagkv.KeyVersion, superseded map[dagkv.Version]dagkv.K
 func (s *Summary) attributeMembers(edit Edit) {
 	newTexts := map[string]*string{}
 	for _, change := range edit.Changes {
-		newTexts[change.Path] = change.New
+		if !change.IsConflict {
+			newTexts[change.Path] = change.New
+		}
 	}
 	for i := range s.Members {
 		if member := &s.Members[i]; member.Author == "" && newTexts[member.Path] != nil && *newTexts[member.Path] == member.Text {
@@ -277,8 +279,9 @@ func (s *Summary) attributeConflicts(version dagkv.KeyVersion) (isComplete bool)
 	for i := range s.Conflicts {
 		conflict := &s.Conflicts[i]
 		isPatchTime := isDocument && conflict.version == "" && int64(parsed.GetLastEditTime()) == conflict.Time.UnixMilli()
-		// Two devices may patch in one millisecond. The author's own version shows the edit.
-		if conflict.version == version.Version || isPatchTime && conflict.isVisibleIn(listLeaves(parsed.EncodeObject())) {
+		// Two devices may patch in one millisecond. The author's own version shows the edit, or has it as a conflict.
+		if conflict.version == version.Version || isPatchTime && (conflict.isVisibleIn(listLeaves(parsed.EncodeObject())) ||
+			slices.ContainsFunc(listLostChanges(version), conflict.matchesChange)) {
 			conflict.Author = version.Author
 		}
 	}
@@ -291,4 +294,11 @@ func (c *Conflict) isVisibleIn(leaves []leaf) bool {
 		return index >= 0 && formatText(leaves[index].value) == c.Text
 	}
 	return c.Kind == dagkv.ConflictRemoved && index < 0 || c.Kind == dagkv.ConflictTotal && index >= 0
+}
+
+func (c *Conflict) matchesChange(change Change) bool {
+	if change.New == nil {
+		return change.Path == c.Path && c.Kind == dagkv.ConflictRemoved
+	}
+	return change.Path == c.Path && c.Kind == dagkv.ConflictValue && *change.New == c.Text
 }

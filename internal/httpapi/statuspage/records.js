@@ -6,7 +6,7 @@
  * @typedef {{author?: string, time?: string}} Origin
  * @typedef {Origin & {path: string, text: string}} Member
  * @typedef {Member & {kind: string}} MemberConflict
- * @typedef {Origin & {deleted: boolean, is_compared: boolean, changes: {path: string, old?: string, new?: string}[], change_count: number}} Edit
+ * @typedef {Origin & {deleted: boolean, is_compared: boolean, changes: {path: string, old?: string, new?: string, is_conflict?: boolean}[], change_count: number}} Edit
  * @typedef {{key: string, state: string, members: Member[], conflicts: MemberConflict[], conflict_count: number, history: Edit[],
  *   next_page?: string, is_history_truncated: boolean, similar_keys: string[], attachments: {key: string, bytes: number}[]}} RecordSummary
  */
@@ -66,7 +66,7 @@ function describeConflict({ kind, path, text }) {
 function createEditItem(edit) {
   const lines = edit.changes.map((change) => createElement("div", "change", createElement("bdi", "muted", formatPath(change.path)), " ",
     ...(change.old === undefined ? [] : [createElement("del", "", change.old), " → "]),
-    change.new === undefined ? "(removed)" : createElement("ins", "", change.new)));
+    change.new === undefined ? "(removed)" : createElement("ins", "", change.new), change.is_conflict ? " (lost to another edit)" : ""));
   const omittedCount = edit.change_count - edit.changes.length;
   const note = edit.deleted ? "Deleted the record." : !edit.is_compared ? "Saved the record. The version before it is not at hand for a comparison."
     : omittedCount > 0 ? `and ${formatCount(omittedCount)} more` : lines.length === 0 ? "Saved the record without a change." : "";
