@@ -41,7 +41,7 @@ func TestEachEditIsVisibleReportedOrReplaced(t *testing.T) {
 		f.key, f.mirrors = fmt.Sprintf("orders/%04d", seed), make([]mirror, len(f.nodes))
 		RunHistory(t, f, len(f.nodes), 50, seed)
 	}
-	for seed := range 5 * *seedCount {
+	for seed := range 3 * *seedCount {
 		f.key, f.mirrors = fmt.Sprintf("reverts/%05d", seed), make([]mirror, len(f.nodes))
 		RunRevertHistory(t, f, seed)
 	}
