@@ -1,6 +1,7 @@
 package document
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -90,7 +91,9 @@ func (a *applier) applyMembers(members *memberList, parent edit) (leastRank uint
 		if child.previous = nil; a.hasPrevious {
 			child.previous = previous.findMemberOrEmpty(change.name).value
 		}
-		if a.hasPrevious && areValuesEquivalent(child.value, child.previous) {
+		// The recursion compares the leaves of two objects. A comparison at each level would take the square of the depth.
+		areObjects := isObject(child.value) && isObject(child.previous)
+		if a.hasPrevious && (bytes.Equal(child.value, child.previous) || !areObjects && areValuesEquivalent(child.value, child.previous)) {
 			continue
 		}
 		if isNull(child.value) && !child.keepsNulls {
