@@ -50,6 +50,6 @@ The merge took that list as evidence that the version's count was false, and add
 Let a pruned node T have overwritten a key 40 times, and let its only peer P have a version v of that key without a dot. In one history the first overwrite had superseded v. In the other, v is a late edit that no writer had seen.
 Both nodes have the same bytes in both histories, except for hashes that neither can open. If T drops v, the second history loses a saved write. If T shows it, the first has a false conflict.
 If T waits for a node with the name, T and P never converge in a partition, nor in a fleet that has pruned everywhere. P cannot take T's state either, so T's new writes would stay on one disk.
-So T shows v once every peer in reach has answered without a witness that T counts. A node without a peer waits. `TestFormat1VersionThatNoNodeInReachCanDecideIsKept` has that history, and a relay with the name still asks for a verification when the carrier reaches it.
+So T shows v once every peer in reach has answered without a witness that T counts. A node without a peer waits, and so does [a tablet without a relay](bugs/upgraded-tablets-show-false-conflicts.md). `TestFormat1VersionThatNoNodeInReachCanDecideIsKept` has that history, and a relay with the name still asks for a verification when the carrier reaches it.
 
 A witness can also be too late. Its prefix ends up to 256 blocks after the first heads with dots, so a snapshot from before that does not count it. That matters only if the key is also written during the query.

@@ -97,6 +97,16 @@ func (s *Store) ListUndecided() []block.UndecidedVersion {
 	return s.undecided.open
 }
 
+// CountDecisive returns how many of verdicts, the argument of a Decide, precede the first that is neither final nor a proof.
+func (s *Store) CountDecisive(verdicts []block.Verdict) int {
+	for i, u := range s.ListUndecided()[:len(verdicts)] {
+		if !verdicts[i].IsFinal && !s.isProvedSuperseded(u, &verdicts[i]) {
+			return i
+		}
+	}
+	return len(verdicts)
+}
+
 // Decide takes the peers' verdicts on the first versions of ListUndecided, and stores the names of those that this replica has superseded.
 // One goroutine at a time may call it or ForgetVerdicts.
 func (s *Store) Decide(verdicts []block.Verdict) error {

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A node asks all its peers about the versions that its store cannot decide. A peer that cannot tell either asks the relays that it is
 // connected to. The merge goes on after a final verdict, or once all peers and at least one have answered.
+// A tablet in a fleet with relays waits until its tree reaches one, since the relays keep the history that decides.
 
 // maxUndecidedBytes limits the versions of a query, as does a short connection, and the witnesses of an answer. Each has at least one version.
 const maxUndecidedBytes = 32 << 10
@@ -19,12 +21,18 @@ type undecidedState struct {
 	// isAsking holds from a query until Maintain has passed verdicts to the store.
 	isAsking bool
 	verdicts []block.Verdict
+	// retry spaces the queries while a tablet waits for a relay.
+	retry backoff.Backoff
 }
 
 // askAboutUndecided sends the next query, if the store needs one.
 func (r *Replica) askAboutUndecided() {
 	u, versions := &r.undecided, r.store.ListUndecided()
 	if u.isAsking || len(versions) == 0 {
+		return
+	}
+	awaitsRelay := r.needsRelayForVerdicts()
+	if awaitsRelay && !u.retry.IsDue(r.lastTick) {
 		return
 	}
 	count, maxBytes := 0, maxUndecidedBytes
@@ -37,11 +45,23 @@ func (r *Replica) askAboutUndecided() {
 	u.isAsking = true
 	query := wire.Query{Predicate: wire.PredicateSuperseded, Versions: versions[:count], HopLimit: 1}
 	r.collectVerdicts(query, make([]block.Verdict, count), func(*Session) bool { return true }, func(verdicts []block.Verdict, answerCount int, isRefused bool) {
+		if awaitsRelay && answerCount > 0 {
+			verdicts = verdicts[:r.store.CountDecisive(verdicts)]
+			isRefused = len(verdicts) == 0
+			u.retry.RecordFailure(r.lastTick, slowProbePolicy)
+		}
 		if u.isAsking = answerCount > 0 && !isRefused; u.isAsking {
 			u.verdicts = verdicts
 			r.requestMaintenance()
 		}
 	})
+}
+
+// needsRelayForVerdicts reports whether this node is a tablet that is cut off from the relays. The first release has recorded no relay.
+func (r *Replica) needsRelayForVerdicts() bool {
+	_, knowsRelay := r.devices.table.FindOtherRelay()
+	reachesRelay := r.config.IsRelay || r.tree.ReachesRelay() && r.upstream != nil && r.upstream.offer.hasAnnouncement
+	return !reachesRelay && (knowsRelay || r.store.View().HasDotless())
 }
 
 func isProvisional(verdict block.Verdict) bool { return !verdict.IsFinal }
