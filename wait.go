@@ -12,22 +12,22 @@ import (
 )
 
 // WaitForPosition returns once the write at position is merged on this replica, so that
-// later reads reflect it. The replica needs neither a peer nor its history to know that.
+// later reads reflect it. A replica that has pruned another device's block may need a peer that stores it.
 func (n *Node) WaitForPosition(ctx context.Context, position Position) error {
 	ref, err := api.ParsePosition(position)
 	if err != nil {
 		return err
 	}
-	return n.gate.WaitForMerge(ctx, ref, "")
+	return n.gate.WaitForWrite(ctx, ref, "")
 }
 
-// WaitForBlock is WaitForPosition for a CID. A replica that does not store another device's block needs a peer that does.
+// WaitForBlock is WaitForPosition for a CID.
 func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 	hash, err := api.ParseBlockID(id)
 	if err != nil {
 		return err
 	}
-	return n.gate.WaitForMerge(ctx, block.Ref{ID: hash.ID()}, "")
+	return n.gate.WaitForWrite(ctx, block.Ref{ID: hash.ID()}, "")
 }
 
 // WaitForWrite takes a Position or a BlockID, like the after parameter of the HTTP API. key
@@ -37,7 +37,7 @@ func (n *Node) WaitForWrite(ctx context.Context, positionOrBlock, key string) er
 	if err != nil {
 		return err
 	}
-	return n.gate.WaitForMerge(ctx, ref, key)
+	return n.gate.WaitForWrite(ctx, ref, key)
 }
 
 // WaitForRelay returns once a relay has saved the block, which this node must have written. On a

@@ -36,9 +36,12 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 	later := putValue(t, relay, "other", "3")
 
 	tablet = fleet.open("tablet", identity.RoleTablet)
-	for _, written := range []dagkv.WriteResult{own, superseded, live} {
-		requireNoError(t, tablet.WaitForPosition(newTestContext(t), written.Position))
+	requireNoError(t, tablet.WaitForPosition(newTestContext(t), own.Position))
+	for _, written := range []dagkv.WriteResult{superseded, live} {
+		requireNoError(t, tablet.WaitForWrite(newTestContext(t), string(written.Position), "other"))
 	}
+	// Without the key only a count covers the block, as it would cover one of a clone.
+	requireTimeout(t, func(ctx context.Context) error { return tablet.WaitForPosition(ctx, live.Position) })
 	requireNoError(t, tablet.WaitForBlock(newTestContext(t), own.Block))
 	requireNoError(t, tablet.WaitForRelay(newTestContext(t), own.Block))
 	requireNoError(t, tablet.WaitForWrite(newTestContext(t), string(live.Block), "other"))
@@ -49,6 +52,7 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 
 	// A peer identifies any other block, and the tablet remembers that.
 	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.WaitForPosition(newTestContext(t), live.Position))
 	requireNoError(t, errors.Join(tablet.WaitForBlock(newTestContext(t), superseded.Block), tablet.Close()))
 	requireNoError(t, fleet.open("tablet", identity.RoleTablet).WaitForBlock(newTestContext(t), superseded.Block))
 }

@@ -50,19 +50,40 @@ func (g *Gate) WaitForView(ctx context.Context, run *Run, isReached func(*store.
 	}
 }
 
-// WaitForMerge returns once the block ref is merged. key, unless it is empty, may prove that by a live version.
+// WaitForMerge returns once the block ref is merged, or a count covers it.
 func (g *Gate) WaitForMerge(ctx context.Context, ref block.Ref, key string) error {
+	return g.waitForBlock(ctx, ref, key, true)
+}
+
+// WaitForWrite returns once reads reflect the block ref. key, unless it is empty, may prove that by one of its versions.
+// A count alone may be that of a clone, so a block that only a count covers needs such a version, or a peer that identifies it.
+func (g *Gate) WaitForWrite(ctx context.Context, ref block.Ref, key string) error {
+	return g.waitForBlock(ctx, ref, key, false)
+}
+
+func (g *Gate) waitForBlock(ctx context.Context, ref block.Ref, key string, acceptsCount bool) error {
 	return g.WaitAcrossRuns(ctx, func(run *Run) error {
-		defer run.Replica.AwaitBlock(ref, nil)()
+		cancel, awaited := run.Replica.AwaitBlock(ref, nil), ref
+		defer func() { cancel() }()
 		return g.WaitForView(ctx, run, func(view *store.View) (bool, error) {
-			if isMerged, err := g.Store.IsMerged(ref); isMerged || err != nil || len(view.Holes) == 0 {
+			if isMerged, err := g.Store.IsMergedByHash(ref); isMerged || err != nil || len(view.Holes) == 0 {
 				return isMerged, err
 			}
-			// IsMerged knows a block of a hole only by its dot, which a CID lacks.
-			if _, isFilled, err := g.Store.FindStoredPosition(ref.ID); isFilled || err != nil {
-				return isFilled, err
+			if isLive, err := g.hasLiveVersion(key, ref.ID); isLive || err != nil {
+				return isLive, err
 			}
-			return g.hasLiveVersion(key, ref.ID)
+			if isCounted, err := g.Store.IsMerged(ref); !isCounted || acceptsCount || err != nil {
+				return isCounted, err
+			}
+			if !awaited.Dot.IsLegacy() {
+				cancel()
+				awaited = block.Ref{ID: ref.ID}
+				cancel = run.Replica.AwaitBlock(awaited, nil)
+			}
+			if api.ValidateKey(key) != nil {
+				return false, nil //nolint:nilerr // Such a key has no name, and its read reports why.
+			}
+			return g.Store.HasRecentNameOf([]byte(key), ref.ID)
 		})
 	})
 }

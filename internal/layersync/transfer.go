@@ -221,17 +221,9 @@ func (t *transfer) fetchMissingValues() error {
 
 // commit follows a merge that is done, once all files are durable.
 func (t *transfer) commit() (store.InstallResult, error) {
-	destination := t.client.config.Store
-	// Without the record, the next verification is that of the next day or of equal heads.
-	if !t.isProven {
-		_ = destination.RequireVerification()
-	}
 	defer t.discardInstallation()
-	result, err := t.installation.Commit()
-	if result.HasSkippedVersion || result.PeerDiffers || result.HasRepaired {
-		_ = destination.RequireVerification()
-	}
-	return result, err
+	t.installation.IsUnverified = !t.isProven
+	return t.installation.Commit()
 }
 
 // findDamage reports whether a complete file of the plan fails its hashes. The next transfer repairs it.

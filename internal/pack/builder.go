@@ -201,6 +201,7 @@ func (p *Pack) Select(include func(index int) bool) (*Pack, error) {
 }
 
 // ListCarriers returns a carrier for each block of p that has a write, and for which include is true. include may be nil.
+// Until its writer numbers it, a carrier has the dot of that block.
 func (p *Pack) ListCarriers(include func(index int) bool) (carriers []*block.Block, err error) {
 	if err := p.DecodeKeys(); err != nil {
 		return nil, err
@@ -213,7 +214,7 @@ func (p *Pack) ListCarriers(include func(index int) bool) (carriers []*block.Blo
 			return nil, err
 		}
 		if carrier := p.Blocks[i].MakeCarrier(&p.Hashes()[i]); carrier != nil {
-			carriers = append(carriers, carrier)
+			carrier.Dot, carriers = p.Blocks[i].Dot, append(carriers, carrier)
 		}
 	}
 	return carriers, nil

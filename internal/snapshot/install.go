@@ -12,7 +12,7 @@ func (d *Download) describeSnapshot() (store.Snapshot, error) {
 	file, err := d.openContext(p)
 	return store.Snapshot{
 		Genesis: p.Target.Genesis, Heads: p.Target.Heads, Purges: p.Target.Purges, HasDotless: p.Target.HasDotless, KnowsEveryBlock: p.Target.KnowsEveryBlock,
-		OmitsMarkers: d.progress.OmitsMarkers, HasEarlierTargets: d.progress.HasEarlierTargets,
+		OmitsMarkers: d.progress.OmitsMarkers, HasEarlierTargets: d.progress.HasEarlierTargets, IsVerification: d.progress.IsVerification,
 		BaseEnd: p.BaseEnd, SharedHeads: d.sharedHeads, Context: file, HasWholeContext: len(p.getContextBase()) == 0,
 	}, err
 }
@@ -87,5 +87,6 @@ func (d *Download) installOnce(ctx context.Context) (_ store.InstallResult, err 
 			return store.InstallResult{}, err
 		}
 	}
+	d.installation.IsUnverified = !d.IsVerified()
 	return d.installation.Commit()
 }

@@ -34,8 +34,8 @@ func (m *model) check(r *member) {
 	if r.merged = merged; isExact {
 		m.checkHeads(r, view)
 		actual, expected := r.listVersions(), formatVersions(m.listVersions(merged), func(v oracleVersion) bool { return v.isLive })
-		// A block may then supersede a version without descending from it. If it merges first, that version is live until a scan.
-		if m.hasFalseCounts() {
+		// A block may then supersede a version without descending from it. If it merges first and a purge follows, that version is live until a scan.
+		if m.hasFalseCounts() && m.findPurgeLimit() > 0 {
 			actual = subtract(actual, subtract(m.listVersionsAfterTheirNames(merged), expected))
 		}
 		requireEqualLines(m.t, r.name, actual, expected)

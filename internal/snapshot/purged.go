@@ -10,10 +10,13 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// askAboutPurgedVersions asks whether the sender has merged the blocks of the local versions that its collected purges would remove.
+// askAboutPurgedVersions asks whether the sender has merged the blocks of the local versions that a count would remove: by a collected purge,
+// or by a floor or a short name if their blocks may be pruned here. The sender fetches any other block, and a verification then restores its versions.
 // The base needs no question, and a writer's last such block stands for its earlier ones unless the sender lacks it.
 func (d *Download) askAboutPurgedVersions() (*Step, error) {
-	if !d.progress.OmitsMarkers || !d.GetTarget().KnowsEveryBlock || d.isPurgeChecked || d.destination.View().End <= d.getPass().BaseEnd {
+	view, baseEnd := d.destination.View(), d.getPass().BaseEnd
+	hasUnsharedHole := view.Horizon.End > baseEnd && d.hasKeys()
+	if !d.progress.OmitsMarkers && !hasUnsharedHole || !d.GetTarget().KnowsEveryBlock || d.isPurgeChecked || view.End <= baseEnd {
 		return nil, nil
 	}
 	peer, err := d.describeSnapshot()
@@ -27,7 +30,7 @@ func (d *Download) askAboutPurgedVersions() (*Step, error) {
 	err = d.visitExpectedKeys(&cursor, Interval{After: d.purgeCheckedThrough}, func(expected *expectedKey) error {
 		for _, entry := range expected.local {
 			ref, ok := store.MakeVersionRef(entry)
-			if !ok || entry.Position < peer.BaseEnd || !peer.Purges.MayHaveSuperseded(entry.Version) || !expected.isPurgedOnly(entry) {
+			if !ok || entry.Position < peer.BaseEnd || !hasUnsharedHole && !peer.Purges.MayHaveSuperseded(entry.Version) || !expected.isPurgedOnly(entry) {
 				continue
 			}
 			if isCounted, err := countsEntry(&peer, entry); err != nil {

@@ -19,14 +19,14 @@ type Target struct {
 	Purges     store.PurgeWitnesses
 	// HasDotless says that the dataset has blocks of format 1.
 	HasDotless bool
-	// KnowsEveryBlock says that the sender has collected purges, and can tell by hash which blocks it has merged. Digest omits it.
+	// KnowsEveryBlock says that the sender can tell by hash which blocks it has merged. Digest omits it.
 	KnowsEveryBlock bool
 }
 
 // NewTarget returns the target of a pinned view.
 func NewTarget(view *store.View) Target {
 	t := Target{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.BlockCount, Purges: view.Purges.PurgeWitnesses, HasDotless: view.HasDotless()}
-	t.KnowsEveryBlock = len(t.Purges.Collected) > 0 && view.KnowsEveryBlock()
+	t.KnowsEveryBlock = view.KnowsEveryBlock()
 	headsDigest := view.Digest()
 	t.Digest = block.Hash(sha256.Sum256(t.appendLastFields(headsDigest[:]))).ID()
 	return t

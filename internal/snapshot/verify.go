@@ -137,10 +137,10 @@ func (d *Download) addVerification(chunk *Chunk) (isLast bool, err error) {
 		d.progress.ListedThrough = bytes.Clone(chunk.After)
 	}
 	peer, err := d.describeSnapshot()
-	switch {
+	switch peer.ExtendBase(d.destination.View()); {
 	case err != nil:
 	case request.IsDigests:
-		err = d.compareDigests(chunk)
+		err = d.compareDigests(&peer, chunk)
 	case request.Keys != nil:
 		err = d.compareAheadKeys(&peer, chunk)
 	default:
@@ -163,14 +163,10 @@ func (d *Download) queueKey(key []byte) {
 	d.listedKeys = append(d.listedKeys, bytes.Clone(key))
 }
 
-func (d *Download) compareDigests(chunk *Chunk) error {
+func (d *Download) compareDigests(peer *store.Snapshot, chunk *Chunk) error {
 	v := d.verifier
 	for _, digest := range chunk.digests {
 		v.ranges = append(v.ranges, comparedRange{RangeDigest: digest})
-	}
-	peer, err := d.describeSnapshot()
-	if err != nil {
-		return err
 	}
 	rest := v.ranges
 	return d.visitExpectedKeys(&v.digestCursor, chunk.Interval, func(expected *expectedKey) error {
@@ -179,7 +175,7 @@ func (d *Download) compareDigests(chunk *Chunk) error {
 		}
 		compared := &rest[0]
 		if !expected.isStored {
-			if isAhead, err := isKeyAhead(&peer, expected.local); isAhead || err != nil {
+			if isAhead, err := isKeyAhead(peer, expected.local); isAhead || err != nil {
 				if compared.hasTooManyKeys = compared.hasTooManyKeys || len(compared.aheadKeys) == maxAheadKeys; compared.hasTooManyKeys {
 					compared.aheadKeys = nil
 				} else {

@@ -36,6 +36,7 @@ func TestVerificationListsOnlyTheRangesThatDiffer(t *testing.T) {
 		clone.writeBlock(forkedWriter, sequence, 10, fmt.Sprintf("key/%08d", 10*testRangeKeys*(sequence-1)), "covered")
 		relay.writeBlock(forkedWriter, sequence, 10+sequence, "other", "other")
 	}
+	relay.writeBlock(forkedWriter, differingCount+1, 99, "other", "other")
 	tablet := relay.copyPruned("tablet")
 	if result, size := tablet.verifyState(relay); result != (store.InstallResult{}) || size > 16*rangeCount {
 		t.Fatalf("the verification of equal states gave %+v in %d bytes, expected no change and at most %d", result, size, 16*rangeCount)
@@ -43,7 +44,7 @@ func TestVerificationListsOnlyTheRangesThatDiffer(t *testing.T) {
 
 	relay.pull(clone)
 	relay.writeBlock(otherWriter, 1, 100, "above", "above")
-	tablet.pull(relay)
+	tablet.pullRange(relay, store.Range{First: relay.View().End - 1, End: relay.View().End})
 	d, err := StartVerification(tablet.fs, downloadDirectory, tablet.Store)
 	requireNoError(t, err)
 	c, requestCount, listedCount := relay.openSender().connect(d), 0, 0

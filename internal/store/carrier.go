@@ -214,13 +214,34 @@ func (s *Store) omitPurgedOperations(carrier *block.Block) error {
 	return nil
 }
 
+// omitSupersededRepeats takes the carrier of a block that is a carrier itself, and removes the operations that this store has superseded since it
+// merged that block. No context counts a lost original, so the merge would add their versions again. The caller holds commitMutex.
+func (s *Store) omitSupersededRepeats(carrier *block.Block) error {
+	if carrier.Dot == carrier.Origin.Dot || carrier.Origin.IsAncestor || !s.countsDot(carrier.Dot) {
+		return nil
+	}
+	var kept []block.Operation
+	for i, operation := range carrier.Operations {
+		isSuperseded, err := s.IsSuperseded(operation.Key, carrier.GetVersion(i, nil), carrier.Dot)
+		live, readError := s.state.FindCommittedVersions(operation.Key)
+		if err = errors.Join(err, readError); err != nil {
+			return err
+		}
+		if !isSuperseded || slices.ContainsFunc(operation.Supersedes, func(version block.Version) bool { return hasVersion(live, version) }) {
+			kept = append(kept, operation)
+		}
+	}
+	carrier.Operations = kept
+	return nil
+}
+
 // carryUnmerged commits those of carriers that change the state, and returns their number. The caller holds commitMutex.
 func (s *Store) carryUnmerged(carriers []*block.Block) (carriedCount int, err error) {
 	var selected []*block.Block
 	// A carrier may supersede a version that an earlier one adds.
 	isWritten := make(map[string]bool)
 	for _, carrier := range carriers {
-		if err := s.omitPurgedOperations(carrier); err != nil {
+		if err := errors.Join(s.omitPurgedOperations(carrier), s.omitSupersededRepeats(carrier)); err != nil {
 			return 0, err
 		}
 		isNeeded := slices.ContainsFunc(carrier.Operations, func(operation block.Operation) bool { return isWritten[string(operation.Key)] })

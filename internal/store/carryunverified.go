@@ -66,7 +66,7 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 	return err
 }
 
-// repeatMerged commits carriers of merged blocks. No count would stop one without an origin dot from adding a version
+// repeatMerged commits carriers of merged blocks. No count would stop one whose original is lost or has no dot from adding a version
 // that is purged, or whose name is forgotten. So such an operation only removes what it supersedes. The caller holds commitMutex.
 func (s *Store) repeatMerged(carriers []*block.Block) error {
 	var selected []*block.Block
@@ -76,7 +76,7 @@ func (s *Store) repeatMerged(carriers []*block.Block) error {
 		removing.Origin = &block.Origin{HashPrefix: carrier.Origin.HashPrefix, IsAncestor: true}
 		for i, operation := range carrier.Operations {
 			part := &adding
-			if carrier.Origin.Dot.IsLegacy() {
+			if !s.countsDot(carrier.Origin.Dot) {
 				if live, err := s.state.FindCommittedVersions(operation.Key); err != nil {
 					return err
 				} else if !hasVersion(live, carrier.GetVersion(i, nil)) {
@@ -118,14 +118,14 @@ func (s *Store) carryLiveVersions(isSelected func(block.Dot) bool, commit func(*
 	}
 }
 
-// makeEntryCarrier returns a carrier for one version whose block is gone. It aliases key and content.
+// makeEntryCarrier returns a carrier for one version whose block is gone. It aliases key and content, and has the dot of that block until its commit.
 func makeEntryCarrier(key []byte, entry Entry, content Content) *block.Block {
 	origin := &block.Origin{HashPrefix: entry.Version.HashPrefix, Dot: entry.Dot}
 	if !entry.Origin.IsLegacy() {
 		origin.Dot = entry.Origin
 	}
 	return &block.Block{
-		Time: entry.Version.Time, Author: content.Author, Origin: origin,
+		Dot: entry.Dot, Time: entry.Version.Time, Author: content.Author, Origin: origin,
 		Operations: []block.Operation{{Key: key, Value: content.Value, Deleted: entry.Deleted}},
 	}
 }

@@ -64,16 +64,33 @@ func (v *View) KnowsEveryBlock() bool { return v.CountUnstored() == 0 }
 
 // hasVersionBlock reports whether the store knows a block with the hash prefix of ref, a result of MakeVersionRef, or a carrier of one.
 func (s *Store) hasVersionBlock(ref block.Ref) (bool, error) {
-	if found, err := s.state.HasHashPrefix(ref.ID.HashPrefix()); found || err != nil {
+	if found, err := s.state.HasCarrier(ref.ID.HashPrefix()); found || err != nil {
 		return found, err
 	}
-	if found, err := s.state.HasCarrier(ref.ID.HashPrefix()); found || err != nil {
+	return s.mayHaveBlock(ref.ID.HashPrefix())
+}
+
+// mayHaveBlock is false if the store knows every block by its hash, and none starts with hashPrefix.
+func (s *Store) mayHaveBlock(hashPrefix uint64) (bool, error) {
+	if found, err := s.state.HasHashPrefix(hashPrefix); found || err != nil {
 		return found, err
 	}
 	// A prune may have removed the hash since the view that the caller has checked.
 	view := s.GetLatestView()
-	_, suffix, err := s.findFilled(view, ref.ID.HashPrefix())
+	_, suffix, err := s.findFilled(view, hashPrefix)
 	return suffix != nil || !view.KnowsEveryBlock(), err
+}
+
+// lacksVersion reports whether the store knows every block by its hash, and has merged neither the original of a version of key nor a carrier of it.
+// The carrier of another version of that original proves nothing.
+func (s *Store) lacksVersion(key []byte, version block.Version) (bool, error) {
+	if !s.GetLatestView().KnowsEveryBlock() {
+		return false, nil
+	}
+	_, isCarried, carrierError := s.state.FindCarrier(key, version)
+	repeats, repeatError := s.state.FindRepeatingCarriers(key, version)
+	hasOriginal, err := s.mayHaveBlock(version.HashPrefix)
+	return !isCarried && len(repeats) == 0 && !hasOriginal, cmp.Or(carrierError, repeatError, err)
 }
 
 // endsWithVersion reports whether the last block that entry counts has written held.
@@ -82,15 +99,10 @@ func endsWithVersion(entry ContextEntry, held Entry) bool {
 	return ok && entry.EndsWith(ref)
 }
 
-// hasMergedLocally is joinSide.hasMerged of this replica.
+// hasMergedLocally is joinSide.hasMerged of this replica. If that knows every block, joinSide.lacksVersion decides.
 func (in *Installation) hasMergedLocally(held Entry, dot block.Dot) bool {
 	m := &in.keys
-	if ref, ok := MakeVersionRef(held); ok && m.reader.view.KnowsEveryBlock() {
-		found, err := in.store.hasVersionBlock(ref)
-		m.lookupError = cmp.Or(m.lookupError, err)
-		return found
-	}
-	if in.Forks.trustsCount(dot) {
+	if _, ok := MakeVersionRef(held); ok && m.reader.view.KnowsEveryBlock() || in.Forks.trustsCount(dot) {
 		return true
 	}
 	entry, err := in.store.FindContextEntry(dot.Writer)
@@ -106,6 +118,12 @@ func (in *Installation) hasMergedRemotely(held Entry, dot block.Dot) bool {
 	entry, err := in.Context.Find(dot.Writer)
 	in.keys.lookupError = cmp.Or(in.keys.lookupError, err)
 	return endsWithVersion(entry, held)
+}
+
+// isDeniedRemotely is joinSide.lacksVersion of the peer, by its answers in Forks. It has confirmed the base by hash.
+func (in *Installation) isDeniedRemotely(held Entry) bool {
+	ref, ok := MakeVersionRef(held)
+	return ok && in.KnowsEveryBlock && held.Position >= in.BaseEnd && !in.hasMergedRemotely(held, ref.Dot)
 }
 
 // recordAbsence takes a version that side lacks, and that no rule removes. A count of its dot proves a fork, unless side may have superseded it:

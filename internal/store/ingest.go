@@ -36,6 +36,8 @@ type classification struct {
 	positions []uint64
 	// childless marks blocks that are new here and were not missing, so that no stored block has them as a parent.
 	childless []bool
+	// miscounted is the result of findMiscounted.
+	miscounted []bool
 	// allMerged holds while every entry so far is merged or will be.
 	allMerged bool
 	// counts has the context's count of each of writers.
@@ -118,7 +120,7 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
 		repeated, err := s.countBlocks(record)
-		if err == nil {
+		if record.Merged.HasRepeatedDot = len(repeated) > 0; err == nil {
 			err = s.addCarryOutcomes(record, repeated)
 		}
 		if err != nil {
@@ -163,9 +165,12 @@ func (s *Store) classify(p *pack.Pack, stagesUndecided bool) (*classification, e
 	classes := &classification{
 		states: make([]blockState, len(p.Table)), positions: make([]uint64, len(p.Table)), childless: make([]bool, len(p.Table)), allMerged: true,
 	}
+	var err error
+	if classes.miscounted, err = s.findMiscounted(p, classes); err != nil {
+		return nil, err
+	}
 	nextPosition := s.frontier.End
 	for i, hash := range p.Table {
-		var err error
 		if i < p.ExternalCount {
 			err = s.classifyExternal(classes, p, i)
 		} else {
@@ -232,8 +237,8 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		mergeable = mergeable && (state == stateMerged || state == stateToMerge)
 		minPosition = max(minPosition, classes.positions[parent])
 	}
-	ref, state := p.GetLink(tableIndex).Ref(), stateAbsent
-	if (!isNew || ref.Dot.IsLegacy() && s.frontier.CoversZeroDot()) && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
+	ref, state, isMiscounted := p.GetLink(tableIndex).Ref(), stateAbsent, classes.miscounted != nil && classes.miscounted[tableIndex]
+	if !isMiscounted && (!isNew || ref.Dot.IsLegacy() && s.frontier.CoversZeroDot()) && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
 		var isMerged bool
 		var err error
 		if mergeable || len(s.frontier.Holes) > 0 {
@@ -247,7 +252,7 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		}
 	}
 	// A block can merge without an ancestor that a count covers. It then precedes that ancestor, so its parents prove nothing.
-	if state == stateAbsent && len(s.frontier.Holes) > 0 && (isNew || minPosition > 0) && !ref.Dot.IsLegacy() {
+	if state == stateAbsent && !isMiscounted && len(s.frontier.Holes) > 0 && (isNew || minPosition > 0) && !ref.Dot.IsLegacy() {
 		count, err := classes.findCount(s, ref.Dot.Writer)
 		isMerged := false
 		if err == nil && count >= ref.Dot.Sequence {

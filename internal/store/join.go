@@ -18,6 +18,8 @@ type joinSide struct {
 	purges  PurgeWitnesses
 	// hasUnsharedCollectedPurge says that the holder lacks a purge whose marker this side does not have.
 	hasUnsharedCollectedPurge bool
+	// lacksVersion reports whether this side knows every block by its hash, and has merged none that writes held. It may be nil.
+	lacksVersion func(held Entry) bool
 	// hasMerged is false if a count of dot may stand for another block than that of held. It is nil outside an installation.
 	hasMerged func(held Entry, dot block.Dot) bool
 	// hasMergedDotless reports whether this side is known to have merged held, which has the zero dot. It is nil outside an installation.
@@ -47,6 +49,7 @@ func (s *joinSide) mayHaveLostName(name Name) bool {
 
 // hasForgotten reports whether this side must have superseded held, a version that it lacks, although it may not have its name.
 // This is the only inference from absence. It needs a count of either dot, and a short name, or a successor or a purge that the holder has not merged.
+// A hash overrules the count.
 func (s *joinSide) hasForgotten(held Entry) bool {
 	isPurgeable := s.purges.MayHaveSuperseded(held.Version)
 	isLater := func(entry Entry) bool { return mayFollow(entry.Version, held.Version) }
@@ -66,7 +69,7 @@ func (s *joinSide) hasForgotten(held Entry) bool {
 		return s.hasUnsharedCollectedPurge && isPurgeable && s.countsBlock(dot, position) && (s.hasMerged == nil || s.hasMerged(held, dot))
 	}
 	return defect.IsEnabled(defect.DropConcurrentVersions) && s.holder != nil && !held.IsInstalled() ||
-		isImplied(held.Dot, held.Position) || !held.Origin.IsLegacy() && isImplied(held.Origin, noPosition)
+		(isImplied(held.Dot, held.Position) || !held.Origin.IsLegacy() && isImplied(held.Origin, noPosition)) && (s.lacksVersion == nil || !s.lacksVersion(held))
 }
 
 // selectValidNames returns the part of a peer's set that lies below greatest, the greatest entry of its key. So no name removes a winner.

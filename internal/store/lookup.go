@@ -26,29 +26,76 @@ func (s *Store) findPosition(id block.ID, minPosition uint64) (position uint64, 
 	return position, found, nil
 }
 
+// mergeEvidence is the reason for which a store takes a block for merged.
+type mergeEvidence uint8
+
+const (
+	evidenceNone mergeEvidence = iota
+	// evidenceCount is a count of the block's dot in a hole. After a clone it may stand for another block.
+	evidenceCount
+	evidenceHash
+)
+
 // findMerged is findPosition, and also finds the blocks of holes, at unknownPosition.
 func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, found bool, err error) {
+	position, evidence, err := s.findEvidence(ref, minPosition)
+	return position, evidence != evidenceNone, err
+}
+
+// findEvidence is findMerged with its reason.
+func (s *Store) findEvidence(ref block.Ref, minPosition uint64) (position uint64, _ mergeEvidence, err error) {
 	// Pruning adds to the unstored context as it removes hashes, so this order cannot miss a block.
-	position, found, err = s.findPosition(ref.ID, minPosition)
+	position, found, err := s.findPosition(ref.ID, minPosition)
 	s.mutex.RLock()
 	horizonEnd := s.frontier.Horizon.End
 	s.mutex.RUnlock()
-	if found || err != nil || horizonEnd == 0 || !ref.Dot.IsLegacy() && (minPosition >= horizonEnd || defect.IsEnabled(defect.ForgetPrunedBlocks)) {
-		return position, found, err
+	switch {
+	case found || err != nil || horizonEnd == 0:
+	case ref.Dot.IsLegacy():
+		position, found, err = s.findInHoleByHash(ref.ID)
+	case minPosition < horizonEnd && !defect.IsEnabled(defect.ForgetPrunedBlocks):
+		return s.findInHole(ref)
 	}
-	if ref.Dot.IsLegacy() {
-		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, ref.ID))
-		if value != nil || err != nil {
-			return unknownPosition, value != nil, err
+	return position, makeHashEvidence(found), err
+}
+
+func makeHashEvidence(isFound bool) mergeEvidence {
+	if isFound {
+		return evidenceHash
+	}
+	return evidenceNone
+}
+
+// findInHole is findEvidence for a block with a dot, which findPosition has not found. Any hash overrules the count.
+func (s *Store) findInHole(ref block.Ref) (position uint64, _ mergeEvidence, err error) {
+	entry, err := s.findEntry(causal.Unstored, ref.Dot.Writer)
+	if !entry.Covers(ref.Dot) {
+		return unknownPosition, evidenceNone, err
+	}
+	var found bool
+	switch view := s.GetLatestView(); {
+	case view.knowsAllHashes():
+		position, found, err = s.findStoredAsMerged(view, ref.ID)
+	case entry.EndsWithOtherBlock(ref):
+		position, found, err = s.findInHoleByHash(ref.ID)
+	case entry.EndsWith(ref):
+		found = true
+	default:
+		// A block is staged only if it was not merged then, and a state merge stages each one anew.
+		if isStaged, err := s.isStaged(ref.ID); isStaged || err != nil {
+			return unknownPosition, evidenceNone, err
 		}
-		return s.findStoredAsMerged(s.GetLatestView(), ref.ID)
+		return unknownPosition, evidenceCount, nil
 	}
-	if found, err = s.isCounted(causal.Unstored, ref.Dot); found {
-		if view := s.GetLatestView(); view.knowsAllHashes() {
-			return s.findStoredAsMerged(view, ref.ID)
-		}
+	return position, makeHashEvidence(found), err
+}
+
+// findInHoleByHash finds the blocks that MarkPruned has named, and the filled ones.
+func (s *Store) findInHoleByHash(id block.ID) (position uint64, found bool, err error) {
+	if value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, id)); value != nil || err != nil {
+		return unknownPosition, value != nil, err
 	}
-	return unknownPosition, found, err
+	return s.findStoredAsMerged(s.GetLatestView(), id)
 }
 
 // findStoredAsMerged is findStored with unknownPosition for a filled block. A block of the log keeps its position,
@@ -82,6 +129,18 @@ func (s *Store) IsMerged(ref block.Ref) (bool, error) {
 	end := s.View().End
 	position, found, err := s.findMerged(ref, 0)
 	return found && position < end, err
+}
+
+// IsMergedByHash is IsMerged without the blocks that only a count covers.
+func (s *Store) IsMergedByHash(ref block.Ref) (bool, error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	end := s.View().End
+	position, evidence, err := s.findEvidence(ref, 0)
+	if evidence == evidenceCount {
+		position, evidence, err = s.findEvidence(block.Ref{ID: ref.ID}, 0)
+	}
+	return evidence == evidenceHash && position < end, err
 }
 
 // MergeStatus says whether a store has merged a block.
@@ -128,8 +187,10 @@ func (s *Store) CoverClonedBlocks(refs []block.Ref) error {
 	}
 	return s.withCommitLock(func() error {
 		for _, ref := range refs {
-			isCovered, err := s.isCounted(causal.Unstored, ref.Dot)
-			if holes := s.frontier.Holes; !isCovered && err == nil && len(holes) > 0 {
+			entry, err := s.findEntry(causal.Unstored, ref.Dot.Writer)
+			if entry.EndsWithOtherBlock(ref) {
+				err = s.markPruned([]block.ID{ref.ID})
+			} else if holes := s.frontier.Holes; !entry.Covers(ref.Dot) && err == nil && len(holes) > 0 {
 				covered := causal.Unstored.MakeMutation(causal.NewEntry(ref.Dot, ref.ID.HashPrefix(), holes[len(holes)-1].Stamp))
 				err = s.commit(&mergelog.Record{Mutations: append(s.frontier.Staging.ListRestagingMutations(), covered)}, nil)
 			}
@@ -149,6 +210,15 @@ func (s *Store) IsStored(ref block.Ref) (bool, error) {
 	}
 	_, merged, err := s.findCovered(ref)
 	return merged, err
+}
+
+// IsStoredByHash is IsStored without the blocks that only a count covers.
+func (s *Store) IsStoredByHash(ref block.Ref) (bool, error) {
+	if isStored, err := s.IsStored(ref); !isStored || err != nil {
+		return false, err
+	}
+	_, evidence, err := s.findEvidence(ref, 0)
+	return evidence != evidenceCount, err
 }
 
 // FindStoredDot returns the dot of a block that is staged, or merged and known by hash, durably or not.
@@ -182,6 +252,9 @@ func (s *Store) FindWitness(id block.ID) []block.Ref {
 	}
 	return ListRefs(view.Heads)
 }
+
+// IsStaged reports whether a block waits for an ancestor, durably or not.
+func (s *Store) IsStaged(id block.ID) (bool, error) { return s.isStaged(id) }
 
 func (s *Store) isStaged(id block.ID) (bool, error) {
 	return s.getStagingReader().Contains(s.getStagingCounters(), id)

@@ -43,10 +43,10 @@ func (s *Store) PutNames(sets []KeyNames) error {
 	writer := state.NameWriter{Run: s.index.NewRun("names")}
 	var joined NameSet
 	for i, set := range sets {
-		joined.Names = append(joined.Names, set.Names...)
+		joined.Names, joined.Groups = append(joined.Names, set.Names...), append(joined.Groups, set.Groups...)
 		if joined.RaiseFloor(set.Floor); i+1 == len(sets) || !bytes.Equal(sets[i+1].Key, set.Key) {
 			slices.SortFunc(joined.Names, Name.Compare)
-			writer.Put(set.Key, NameSet{Names: slices.Compact(joined.Names), Floor: joined.Floor})
+			writer.Put(set.Key, NameSet{Names: slices.Compact(joined.Names), Floor: joined.Floor, Groups: joined.Groups})
 			joined = NameSet{Names: joined.Names[:0]}
 		}
 	}
@@ -98,6 +98,12 @@ func (s *Store) isAbsentSuperseded(key []byte, version block.Version, origin blo
 		findFloor:    func() Name { return names.FindFloor(key) },
 		matchesShort: func(name Name) bool { return names.MatchesShort(key, name) },
 		countsBlock:  func(dot block.Dot, _ uint64) bool { return counted.Covers(dot) },
+		lacksVersion: func(Entry) bool {
+			isLacking, lookupError := s.lacksVersion(key, version)
+			err = errors.Join(err, lookupError)
+			return isLacking
+		},
 	}
-	return local.hasForgotten(Entry{Version: version, Dot: origin}), err
+	isForgotten := local.hasForgotten(Entry{Version: version, Dot: origin})
+	return isForgotten, err
 }

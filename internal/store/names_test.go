@@ -74,6 +74,8 @@ func TestFloorSupersedesOnlyCountedVersions(t *testing.T) {
 	}
 	requireNoError(t, s.PutNames([]KeyNames{{key, NameSet{Floor: MakeName(older)}}, {key, NameSet{Names: names}}}))
 	requireNoError(t, s.PutNames([]KeyNames{{key, NameSet{Floor: Name{Time: 1}}}}))
+	s.requireSuperseded("key", older, write.Dot, false) // The store has every block, and none with that version.
+	s.pruneAll()
 	s.reopen()
 	s.requireSuperseded("key", older, write.Dot, true)
 	s.requireSuperseded("key", older, uncounted, false)

@@ -165,7 +165,7 @@ func (s *Store) cleanPruned() (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	var ids []block.ID
+	var refs []block.Ref
 	var end uint64
 	unstored := make(map[block.Writer]ContextEntry)
 	for valid := iterator.First(); valid && !more; valid = iterator.Next() {
@@ -182,26 +182,27 @@ func (s *Store) cleanPruned() (more bool, err error) {
 					}
 					// The device's own entries stay too, so that it can wait for its writes by CID offline.
 					if author := source.Blocks[i].Author; !s.journal.IsOwn(ref.Dot) && (len(author) == 0 || string(author) != s.options.Author) {
-						ids = append(ids, ref.ID)
+						refs = append(refs, ref)
 					}
 				}
 			}
 		}
-		end, more = at.Positions.End, len(ids) >= maxCleanupBlocks
+		end, more = at.Positions.End, len(refs) >= maxCleanupBlocks
 	}
 	if err := iterator.Close(); err != nil {
 		return false, err
 	}
 	if end > 0 {
-		if err := s.forgetHashes(end, ids, unstored); err != nil {
+		if err := s.forgetHashes(end, refs, unstored); err != nil {
 			return false, err
 		}
 	}
 	return more, s.removeUnreferencedFiles()
 }
 
-// forgetHashes atomically replaces the positions of ids with the entries of unstored, and removes the locations below end.
-func (s *Store) forgetHashes(end uint64, ids []block.ID, unstored map[block.Writer]ContextEntry) error {
+// forgetHashes atomically replaces the positions of refs with the entries of unstored, and removes the locations below end.
+// It keeps the position of a clone's block that the entry of its writer would deny.
+func (s *Store) forgetHashes(end uint64, refs []block.Ref, unstored map[block.Writer]ContextEntry) error {
 	// A state merge may have counted later blocks already, and must not do so between the read and the commit.
 	s.LockPositions()
 	defer s.UnlockPositions()
@@ -212,12 +213,16 @@ func (s *Store) forgetHashes(end uint64, ids []block.ID, unstored map[block.Writ
 			return err
 		} else if previous.Count < unstored[writer].Count {
 			putMutations(run, causal.Unstored.MakeMutation(unstored[writer]))
+		} else {
+			unstored[writer] = previous
 		}
 	}
 	run.DeleteRange([]byte{keyspace.PrefixHeads}, []byte(frontier.MakePrefixHeadsKey(end)))
-	slices.SortFunc(ids, keyspace.CompareIDs)
-	for _, id := range ids {
-		run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, id)), nil)
+	slices.SortFunc(refs, func(a, b block.Ref) int { return keyspace.CompareIDs(a.ID, b.ID) })
+	for _, ref := range refs {
+		if !unstored[ref.Dot.Writer].EndsWithOtherBlock(ref) {
+			run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, ref.ID)), nil)
+		}
 	}
 	run.DeleteRange([]byte{keyspace.HoleIndex}, []byte(keyspace.MakeNumberKey(keyspace.HoleIndex, end)))
 	run.DeleteRange([]byte(keyspace.CarryOutcomes), []byte(state.MakeOutcomeKey(end)))

@@ -38,6 +38,7 @@ func (s *Store) FindPurges(startAfter []byte, end uint64) (operations []Operatio
 		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, scanner.Close()) }()
+	scanner.IncludeNamed() // A purge of its key would make such a version visible.
 	// A tombstone from a wrong clock would raise the time limit of every later purge, below which a merge trusts absence.
 	view, now := s.View(), s.options.Now().UnixMilli()
 	if hole, found := view.FindNextHole(end); found && hole.First > 0 {
@@ -201,9 +202,6 @@ func (in *Installation) mergePurges(next *frontier.Frontier) {
 	added := in.keys.remote.purges.Claims
 	if len(added) > 0 {
 		next.AddPurges(added)
-	}
-	if in.keys.hasPurgedValues {
-		next.CorrectionCount++ // No entry records those deletes.
 	}
 	// The new markers have the position start.End, which a collection during the installation may have passed.
 	if in.keys.hasRevivals || len(added) > 0 && (in.OmitsMarkers || next.Purges.CollectedEnd > in.start.End) {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
@@ -80,4 +82,17 @@ func (s *Store) RecordVerification(previous VerificationRecord, now time.Time) e
 	}
 	cache.record = &VerificationRecord{Time: now.Round(0), requirementCount: previous.requirementCount}
 	return s.PutSettings(Setting{verificationSetting, codec.AppendUints(nil, uint64(max(1, now.UnixMilli())))})
+}
+
+// irregularMergeSetting has the Unix time in milliseconds of the last commit with a block that does not continue its writer's count.
+const irregularMergeSetting = "irregular-at"
+
+func makeIrregularMergeMutation(now time.Time) mergelog.Mutation {
+	return mergelog.Mutation{Key: keyspace.Setting + irregularMergeSetting, Value: codec.AppendUints(nil, uint64(max(0, now.UnixMilli())))}
+}
+
+// ReadIrregularMergeTime returns when the store last merged a block of a clone, in any run. It is the Unix epoch if it never has.
+func (s *Store) ReadIrregularMergeTime() (time.Time, error) {
+	value, err := s.GetSetting(irregularMergeSetting)
+	return time.UnixMilli(int64(codec.NewReader(value).Uint())), err
 }

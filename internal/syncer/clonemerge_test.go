@@ -41,7 +41,7 @@ func startHiddenFork(network *testNetwork) (tablet, long, short *testNode) {
 	short.write("above", 1)
 	tablet.copyLog(long)
 	tablet.pruneLog()
-	tablet.copyLog(short)
+	tablet.copyBlocks(short, store.Range{First: short.store.View().End - 1, End: short.store.View().End})
 	if !tablet.hasKey("above/0") || tablet.hasKey("short/0") {
 		network.t.Fatal("expected the tablet to take the short branch for the long one")
 	}

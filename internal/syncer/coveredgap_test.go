@@ -32,6 +32,7 @@ func TestStateCrossesAGapThatThePeerHasSkipped(t *testing.T) {
 	author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "parent")
 	author.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 4, "child")
 	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 5, "clone")
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 6, "clone")
 	relay.copyLog(tablet)
 	tablet.pruneLog()
 	tablet.copyBlocks(author, store.Range{First: 3, End: 4})
@@ -55,4 +56,21 @@ func TestMissingBlockOfACloneIsCoveredByAMergedState(t *testing.T) {
 	network.maintainUntil(time.Minute, "the tablet has the relay's state", func() bool { return tablet.hasKey("later") })
 	tablet.copyBlocks(author, store.Range{First: 2, End: 3})
 	network.maintainUntil(time.Minute, "nothing is staged", func() bool { return tablet.store.View().StagedCount == 0 })
+}
+
+// Such a head would make the node take the peer's state for a block that the peer has never had.
+func TestHeadThatAwaitsItsFsyncIsNotStaged(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	end := network.connect(tablet, relay)
+	network.runFor(time.Second)
+	tablet.isSyncStalled = true
+	relay.write("key", 1)
+	network.runUntil(time.Minute, "the tablet has the announcement and the block", func() bool {
+		return len(end.peer.lag.unmerged) > 0 && tablet.isStored(relay.store.View().Heads[0].Ref())
+	})
+	if end.peer.hasStagedHeads() {
+		t.Error("hasStagedHeads = true, expected false without a staged block")
+	}
 }

@@ -80,8 +80,9 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 		position := store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1}
 		// While a writer changes its upstream, its blocks arrive here by another path.
 		// A writer that has lost them gets them with its next fetch, since the echo is dropped once it is skipped.
+		// A repeated dot may be that of the writer's clone, and the writer would take its own block for that one.
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
-		if author != nil && author != from {
+		if author != nil && author != from && !merged.HasRepeatedDot {
 			author.sender.AddEcho(position)
 		}
 		if len(r.gaps.records) == 0 || r.gaps.records[merged.GetBlockLink(i).Ref()].attempts == 0 {

@@ -67,7 +67,7 @@ func TestRelayFillsLateAncestors(t *testing.T) {
 			short.writeBranch("short", 2)
 			short.write("above", 1)
 			relay.takeStateOf(long)
-			relay.copyLog(short)
+			relay.copyBlocks(short, store.Range{First: short.store.View().End - 1, End: short.store.View().End})
 			cursor := store.ListRefs(relay.store.View().Heads)
 			source := network.addNode("source", true)
 			source.copyLog(long)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 // identifyBlocks tells the peer the dots of those of refs that it has named by ID alone.
 func (s *Session) identifyBlocks(refs []block.Ref) {
 	log := s.replica.store
-	var identified, witness []block.Ref
+	var dotted, dotless []block.Ref
 	var dotlessPositions []uint64
 	for _, ref := range refs {
 		if !ref.Dot.IsLegacy() {
@@ -32,34 +33,64 @@ func (s *Session) identifyBlocks(refs []block.Ref) {
 		} else if link, err := log.ReadLink(position); err == nil {
 			ref = link.Ref()
 		}
-		if identified = append(identified, ref); ref.Dot.IsLegacy() {
-			dotlessPositions = append(dotlessPositions, position)
+		if ref.Dot.IsLegacy() {
+			dotless, dotlessPositions = append(dotless, ref), append(dotlessPositions, position)
+		} else {
+			dotted = append(dotted, ref)
 		}
 	}
-	if len(dotlessPositions) > 0 {
-		if witness = log.FindDotlessWitness(dotlessPositions); len(witness) > wire.MaxMissingCount {
-			witness = nil
-		}
+	if len(dotless) > 0 {
+		s.sendIdentified(dotless, log.FindDotlessWitness(dotlessPositions))
 	}
-	for batch := range slices.Chunk(identified, wire.MaxGapCount) {
+	if len(dotted) > 0 {
+		s.sendIdentified(dotted, store.ListRefs(log.View().Heads))
+	}
+}
+
+func (s *Session) sendIdentified(refs, witness []block.Ref) {
+	if len(witness) > wire.MaxMissingCount {
+		witness = nil
+	}
+	for batch := range slices.Chunk(refs, wire.MaxGapCount) {
 		s.queueUnlocked(&wire.Pruned{Refs: batch, Witness: witness})
 	}
 }
 
-// handlePruned runs without Replica.mutex.
+// handlePruned runs without Replica.mutex. The count of a dot may be a clone's, so the peer's heads must be merged too.
+// Under constant writes they are in flight, and the message then counts when the next probe repeats it.
 func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
-	hasWitness := len(m.Witness) > 0 && r.store.View().CoversZeroDot() && r.areMerged(m.Witness)
 	var ids []block.ID
-	for _, ref := range m.Refs {
-		if ref.Dot.IsLegacy() && hasWitness || r.isInHole(ref) {
-			ids = append(ids, ref.ID)
+	if r.store.View().CoversZeroDot() && len(m.Witness) > 0 && r.areMerged(m.Witness) {
+		for _, ref := range m.Refs {
+			if ref.Dot.IsLegacy() {
+				ids = append(ids, ref.ID)
+			}
 		}
+	}
+	isUnproved := func(head block.Ref) bool { return !r.isMergedByHash(head) }
+	for _, identified := range []*wire.Pruned{s.gaps.identified, m} {
+		if identified == nil || slices.ContainsFunc(identified.Witness, isUnproved) {
+			continue
+		}
+		for _, ref := range identified.Refs {
+			if r.isInHole(ref) {
+				ids = append(ids, ref.ID)
+			}
+		}
+	}
+	if len(m.Refs) > 0 && !m.Refs[0].Dot.IsLegacy() {
+		s.gaps.identified = m
 	}
 	if len(ids) == 0 {
 		return nil
 	}
 	return r.store.MarkPruned(ids)
+}
+
+func (r *Replica) isMergedByHash(ref block.Ref) bool {
+	isMerged, _ := r.store.IsMergedByHash(ref) // A damaged index reports itself.
+	return isMerged
 }
 
 // dropsDotless reports whether this node has a hole or is about to prune, and so takes the writes of format 1 only as state. It needs Replica.mutex.

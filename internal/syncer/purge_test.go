@@ -119,3 +119,34 @@ func TestRebuiltTabletDoesNotReissueAPurgedWrite(t *testing.T) {
 		}
 	}
 }
+
+// No context counts the dot of the lost block, so only that of its carrier shows that the relay has purged the version.
+func TestRebuildCarriesNoPurgedVersionOfALostBlock(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"own carrier", "retired index"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			network := newTestNetwork(t)
+			relay, tablet := network.addNode("relay", true), network.addAuthor()
+			relay.writeForeign("parent")
+			if source == "retired index" {
+				relay.carryLostVersion()
+			}
+			tablet.copyLog(relay)
+			if tablet.pruneLog(); source == "own carrier" {
+				tablet.carryLostVersion()
+				relay.copyBlocks(tablet, store.Range{First: 2, End: 3})
+			}
+			tablet.write("unreplicated", 1)
+			relay.purgeKey("key")
+			relay.pruneLog()
+			network.maintainUntil(time.Minute, "the relay collects the marker", func() bool { return relay.store.View().Purges.CollectedEnd > 0 })
+			tablet.restartWithRebuild()
+			network.connect(tablet, relay)
+			network.maintainUntil(time.Minute, "the tablet has carried its retired store", func() bool { return !tablet.hasRetiredStore() })
+			if tablet.hasKey("key") || !tablet.hasKey("unreplicated/0") {
+				t.Errorf("the tablet has key: %t and unreplicated/0: %t, expected only the latter", tablet.hasKey("key"), tablet.hasKey("unreplicated/0"))
+			}
+		})
+	}
+}

@@ -75,8 +75,12 @@ func TestPurgeWaitsForAVerificationWithTheRelays(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	first, second := network.addNode("first", true), network.addNode("second", true)
-	for _, relay := range network.nodes {
-		relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, relay.name)
+	for index, relay := range network.nodes {
+		// Each has the longer branch of one writer, so no hash of its context denies the other's head.
+		long, short := block.Writer(1+index)*forkedWriter, block.Writer(2-index)*forkedWriter
+		relay.writeBlock(block.Dot{Writer: long, Sequence: 1}, 2, "long")
+		relay.writeBlock(block.Dot{Writer: long, Sequence: 2}, 3, "long")
+		relay.writeBlock(block.Dot{Writer: short, Sequence: 1}, 4, relay.name)
 		relay.pruneLog()
 		relay.snapshotClient.RecordFailure(network.now.Add(2 * testTombstoneRetention))
 	}

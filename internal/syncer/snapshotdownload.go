@@ -327,10 +327,6 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	snapshotCount, baseEnd := r.store.View().SnapshotCount, f.download.GetBaseEnd()
-	// Without the record, the next verification is that of the next day or of equal heads.
-	if !f.download.IsVerified() {
-		_ = r.store.RequireVerification()
-	}
 	result, err := f.download.Install(ctx)
 	if errors.Is(err, store.ErrUndecided) {
 		r.mutex.Lock()
@@ -338,9 +334,6 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 		r.snapshotClient.PostponeInstallation()
 		r.askAboutUndecided()
 		return
-	}
-	if (result.HasSkippedVersion || result.PeerDiffers) && !f.download.IsVerification() {
-		_ = r.store.RequireVerification()
 	}
 	r.storeCarriedBlocks(result.SkippedCount)
 	if r.store.View().SnapshotCount > snapshotCount {

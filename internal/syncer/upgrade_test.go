@@ -590,14 +590,27 @@ func TestChainOfUndecidedCarriersIsDecidedAtOnce(t *testing.T) {
 	network.maintainUntil(time.Minute, "the tablet has the conflicts", func() bool { return len(tablet.listVersions("key")) == carrierCount+1 })
 }
 
+func TestTabletWaitsForARelayToDecideAFormat1Carrier(t *testing.T) {
+	t.Parallel()
+	relay, holder, tablet := carryOverwrittenVersion(t, false)
+	network := relay.network
+	end := network.connect(tablet, holder).peer
+	if network.maintainFor(time.Minute); len(tablet.listVersions("key")) != 1 || end.sentPredicates[wire.PredicateSuperseded] > 15 {
+		t.Fatalf("the tablet has the versions %v after %d queries, expected 1 and at most 15", tablet.listVersions("key"), end.sentPredicates[wire.PredicateSuperseded])
+	}
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has merged the carrier", func() bool { return tablet.hasKey("marker/0") })
+	tablet.requireVersionsOf(relay, "key")
+}
+
 // The tablet has taken the version for a conflict while no peer had its name. The relay's writes never pause, so it announces no state digest.
 func TestRelayAsksForAVerificationAfterAnObsoleteFormat1Carrier(t *testing.T) {
 	t.Parallel()
 	relay, holder, tablet := carryOverwrittenVersion(t, false)
 	network := relay.network
-	link := network.connect(tablet, holder)
+	tablet.copyUnpruned(holder)
+	requireNoError(t, tablet.store.Decide(make([]block.Verdict, len(tablet.store.ListUndecided()))))
 	network.maintainUntil(time.Minute, "the tablet has a conflict", func() bool { return len(tablet.listVersions("key")) > 1 })
-	link.close(nil)
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has removed the carried version", func() bool {
 		relay.write("load", 1)

@@ -53,8 +53,9 @@ type verifier struct {
 	restsUntil time.Time
 	// repairedAt is when a download last repaired the state.
 	repairedAt time.Time
-	// irregularCount is the View.IrregularCount that the subscribers have been told of.
+	// irregularAt is when View.IrregularCount reached irregularCount, or else the time of the last such merge of an earlier run.
 	irregularCount uint64
+	irregularAt    time.Time
 }
 
 type peerVerification struct {
@@ -68,6 +69,8 @@ type peerVerification struct {
 	neededRetry backoff.Backoff
 	// isRequestDue says that the peer is yet to be sent a wire.VerifyRequest.
 	isRequestDue bool
+	// reportedIrregularAt is the last verifier.irregularAt for which the peer has been asked to verify.
+	reportedIrregularAt time.Time
 }
 
 type verificationAttempt struct {
@@ -165,13 +168,17 @@ func (r *Replica) updateVerification(now time.Time) {
 	if view.End == 0 || defect.IsEnabled(defect.NoStateDigest) {
 		return
 	}
-	// A subscriber with a hole may have taken a block that has just merged here for the other one with its dot.
-	isIrregular, isDue := v.irregularCount != view.IrregularCount, r.isVerificationDue(now)
-	v.irregularCount = view.IrregularCount
+	if v.irregularCount != view.IrregularCount {
+		v.irregularCount, v.irregularAt = view.IrregularCount, now
+	}
+	// A subscriber with a hole may take a block that has merged here for the other one with its dot. One that connects a day later verifies anyway.
+	isIrregular, isDue := now.Sub(v.irregularAt) < verificationInterval, r.isVerificationDue(now)
 	var chosen *Session
 	for _, s := range r.sessions {
 		if isIrregular && s.fetch.Relation == RelationSubscriber {
-			v.getPeer(s.peer.Name).isRequestDue = true
+			if peer := v.getPeer(s.peer.Name); !peer.reportedIrregularAt.Equal(v.irregularAt) {
+				peer.isRequestDue, peer.reportedIrregularAt = true, v.irregularAt
+			}
 		}
 		// Only the peer can resolve what this node's verification has left, and a cut may have lost the request.
 		if peer, c := v.peers[s.peer.Name], s.compareStates(view); peer != nil && c == peer.compared && c != s.requestedComparison && s.hasOtherState(view) {
@@ -259,8 +266,11 @@ func (r *Replica) reportDifferences(now time.Time, senderName string, result sto
 func (r *Replica) maintainVerificationRecord(now time.Time) {
 	v := &r.verifier
 	r.mutex.Lock()
-	unsaved := v.unsaved
+	unsaved, irregularAt := v.unsaved, v.irregularAt
 	r.mutex.Unlock()
+	if irregularAt.IsZero() {
+		irregularAt, _ = r.store.ReadIrregularMergeTime() // A damaged index reports itself.
+	}
 	var saveError error
 	if unsaved != nil {
 		saveError = r.store.RecordVerification(*unsaved, now) // The record in memory changes in any case.
@@ -271,6 +281,7 @@ func (r *Replica) maintainVerificationRecord(now time.Time) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	v.irregularAt = getLatest(v.irregularAt, irregularAt)
 	if v.record, v.hasRecord = record, err == nil; v.unsaved == unsaved {
 		v.unsaved = nil
 	}

@@ -1,12 +1,14 @@
 package syncer
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -59,35 +61,65 @@ func TestIdleFleetOpensNoSnapshot(t *testing.T) {
 	}
 }
 
-// Under constant writes no state digest is announced. Each tablet verifies once when the day changes, and the relay not at all.
+// mergeAboveACoveredBranch returns a relay with both branches of a fork, and a verified tablet that has merged a child of the shorter one by its count.
+// The relay has merged that branch forkAge ago, without a subscriber.
+func mergeAboveACoveredBranch(network *testNetwork, forkAge time.Duration) (relay, tablet *testNode) {
+	network.now = network.now.Add(-forkAge)
+	relay, tablet = network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeBranch("long", 5)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	short := network.addNode("short", false)
+	short.writeBranch("short", 2)
+	relay.copyLog(short)
+	end := relay.store.View().End
+	relay.write("above", 1)
+	tablet.copyBlocks(relay, store.Range{First: end, End: end + 1})
+	network.maintainFor(time.Second)
+	network.now = network.now.Add(forkAge)
+	record, err := tablet.store.ReadVerificationRecord()
+	requireNoError(network.t, errors.Join(err, tablet.store.RecordVerification(record, network.now)))
+	network.maintainFor(time.Second)
+	return relay, tablet
+}
+
+// writeConstantly keeps the state from becoming quiet, so that no state digest is announced.
+func (n *testNode) writeConstantly(duration time.Duration) {
+	for range duration / time.Second {
+		n.write("load", 1)
+		n.network.maintainFor(time.Second)
+	}
+}
+
+// Each tablet verifies once when the day changes, and the relay not at all.
 func TestDailyVerificationRepairsAStateUnderConstantWrites(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	network.now = network.now.Add(verificationInterval - 20*time.Second)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.writeBranch("long", 5)
-	tablet.copyLog(relay)
-	tablet.pruneLog()
-	record, err := tablet.store.ReadVerificationRecord()
-	requireNoError(t, err)
-	requireNoError(t, tablet.store.RecordVerification(record, network.now))
-	short := network.addNode("short", false)
-	short.writeBranch("short", 2)
-	relay.copyLog(short)
-	relay.write("above", 1)
-	network.maintainFor(time.Second) // The relay has no subscriber to tell of the repeated dots.
+	relay, tablet := mergeAboveACoveredBranch(network, verificationInterval)
 	end := network.connect(tablet, relay)
-	writeFor := func(duration time.Duration) {
-		for range duration / time.Second {
-			relay.write("load", 1)
-			network.maintainFor(time.Second)
-		}
-	}
-	if writeFor(15 * time.Second); tablet.hasKey("short/0") || countOpenings(end) > 0 {
+	if relay.writeConstantly(15 * time.Second); tablet.hasKey("short/0") || countOpenings(end) > 0 {
 		t.Fatal("the tablet has verified its state before the day has changed")
 	}
-	if writeFor(time.Minute); !tablet.hasKey("short/0") || end.countSent(&wire.SnapshotOpen{}) > 0 || countOpenings(end) > 3 {
+	if relay.writeConstantly(time.Minute); !tablet.hasKey("short/0") || end.countSent(&wire.SnapshotOpen{}) > 0 || countOpenings(end) > 3 {
 		t.Errorf("hasKey(short/0) = %t after %d snapshots, of which the relay has opened %d, expected true, at most 3 and 0",
 			tablet.hasKey("short/0"), countOpenings(end), end.countSent(&wire.SnapshotOpen{}))
+	}
+}
+
+func TestLateSubscriberVerifiesAfterAFork(t *testing.T) {
+	t.Parallel()
+	for _, hasRestart := range []bool{false, true} {
+		network := newTestNetwork(t)
+		network.now = network.now.Add(verificationInterval / 2)
+		relay, tablet := mergeAboveACoveredBranch(network, time.Hour)
+		if hasRestart {
+			relay.close()
+			relay.open()
+		}
+		end := network.connect(tablet, relay)
+		if relay.writeConstantly(15 * time.Second); !tablet.hasKey("short/0") || end.countSent(&wire.VerifyRequest{}) != 1 {
+			t.Errorf("with hasRestart = %t, hasKey(short/0) = %t after %d requests, expected true and 1", hasRestart, tablet.hasKey("short/0"), end.countSent(&wire.VerifyRequest{}))
+		}
 	}
 }

@@ -170,7 +170,7 @@ func (m *End) listFields() []field { return []field{{1, "reason", makeUint(&m.Re
 type Pruned struct {
 	// Refs are blocks that the receiver has asked about by ID alone.
 	Refs []block.Ref
-	// Witness has heads whose history includes each of Refs that has the zero dot.
+	// Witness has heads whose history includes each of Refs. A peer may omit it for those with a dot.
 	Witness []block.Ref
 }
 

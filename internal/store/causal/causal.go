@@ -34,6 +34,11 @@ func (e Entry) EndsWith(ref block.Ref) bool {
 	return !ref.Dot.IsLegacy() && ref.Dot.Sequence == e.Count && e.Check == uint32(ref.ID.HashPrefix()>>32)
 }
 
+// EndsWithOtherBlock reports whether the last counted block has the dot of ref and another hash.
+func (e Entry) EndsWithOtherBlock(ref block.Ref) bool {
+	return e.Covers(ref.Dot) && ref.Dot.Sequence == e.Count && !e.EndsWith(ref)
+}
+
 // Space is a key space of the index that holds a context.
 type Space string
 

@@ -38,7 +38,7 @@ type Frontier struct {
 	DotlessEnd uint64
 	Purges     Purges
 	Staging    *staging.Area
-	// CorrectionCount counts the changes of the state that have left End as it was, or have removed a value without a tombstone.
+	// CorrectionCount counts the changes of the state that have left End as it was, or have removed a value or a conflict without adding an entry.
 	CorrectionCount uint64
 	// HasVersion1Horizon says that History was last stored by version 1 of the store.
 	HasVersion1Horizon bool

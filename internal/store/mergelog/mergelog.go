@@ -71,6 +71,8 @@ type Pack struct {
 	First uint64
 	// ExternalPositions are the log positions of the pack's externals.
 	ExternalPositions []uint64
+	// HasRepeatedDot is set only during its commit. It says that the context has already counted the dot of a block, as after a clone.
+	HasRepeatedDot bool
 }
 
 // Range returns the log positions of the blocks.

@@ -235,7 +235,7 @@ func (v *verifier) checkContext(link block.Link) error {
 
 func (v *verifier) checkOperation(content *block.Block, written state.Entry) error {
 	operation := &content.Operations[written.Operation]
-	live, err := v.source.State.FindEntries(operation.Key)
+	live, err := v.source.State.FindStoredEntries(operation.Key)
 	if err != nil {
 		return err
 	}
@@ -248,7 +248,7 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		}
 	}
 	for _, entry := range live {
-		// A version that arrives after its name is live until the next digest scan.
+		// A version that arrives after its name is stored until the next digest scan.
 		if entry.Position < written.Position && slices.Contains(operation.Supersedes, entry.Version) {
 			return fmt.Errorf("the state has the superseded version %s", entry.Version)
 		}

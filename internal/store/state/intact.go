@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/names"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -140,7 +141,7 @@ func VisitIntactVersions(layerDirectory layout.Directory, directories []string, 
 			version.Names, version.unnamed = names.read(version.Key), unnamed
 			// A value outlasts its entry, or an installation that has failed, until a Collection.
 			name := MakeName(version.Version)
-			isUncollected := !usesEntry && (name.Compare(version.Names.Floor) <= 0 || bytes.HasPrefix(values.Value, fetchedPrefix))
+			isUncollected := !usesEntry && (name.Compare(version.Names.Floor) <= 0 || version.Names.MatchesShort(name) || bytes.HasPrefix(values.Value, fetchedPrefix))
 			if !isUncollected && !version.Names.Contains(name) {
 				more = visit(version)
 			}
@@ -218,6 +219,8 @@ func (n *intactNames) read(key []byte) NameSet {
 			n.set.Names = append(n.set.Names[max(0, len(n.set.Names)+1-maxIntactNames):], name)
 		case kind == kindFloor:
 			n.set.RaiseFloor(name)
+		case kind == kindGroup:
+			n.set.Groups = append(n.set.Groups, names.Group{EndTime: name.Time, Shorts: names.ReadShorts(nil, n.iterator.Value)})
 		}
 	}
 	return n.set

@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
@@ -145,6 +147,38 @@ func (d *DB) NewNameReader() (*NameReader, error) {
 		return nil, err
 	}
 	return &NameReader{db: d, end: math.MaxUint64, tables: []*Memtable{d.active, d.frozen}, iterator: iterator}, nil
+}
+
+// nameFilter hides the versions that have merged after their names from a read, until a digest scan removes them.
+// A memtable applies its own names, so the filter reads only those of the index, in the view of state.
+type nameFilter struct {
+	db    *DB
+	state *index.Iterator
+	// reader is nil until a key has a conflict.
+	reader *NameReader
+}
+
+// apply is RemoveNamed for the entries of key. It does nothing if f is zero.
+func (f *nameFilter) apply(key []byte, entries []Entry) (_ []Entry, err error) {
+	if f.state == nil || len(entries) < 2 {
+		return entries, nil
+	}
+	if f.reader == nil {
+		iterator, err := f.state.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: []byte{keyspace.Names}, UpperBound: []byte{keyspace.Names + 1}}})
+		if err != nil {
+			return nil, err
+		}
+		f.reader = &NameReader{db: f.db, iterator: iterator}
+	}
+	entries, _ = RemoveNamed(entries, func(version block.Version) bool { return f.reader.IsNamed(key, version) })
+	return entries, f.reader.GetError()
+}
+
+func (f *nameFilter) close() error {
+	if f.reader == nil {
+		return nil
+	}
+	return f.reader.Close()
 }
 
 func (r *NameReader) selectKey(key []byte) {

@@ -34,10 +34,21 @@ func (d *DB) FindEntries(key []byte) ([]Entry, error) {
 	return d.findVersions(key, d.options.GetVisibleEnd, 0)
 }
 
-// findVersions reads the state at log position getEnd(). The position, the
+// FindStoredEntries is FindEntries with the versions that have merged after their names, which no read shows.
+func (d *DB) FindStoredEntries(key []byte) ([]Entry, error) {
+	d.acquireReadSlot()
+	defer d.releaseReadSlot()
+	return d.readEntries(key, d.options.GetVisibleEnd, 0, true)
+}
+
+func (d *DB) findVersions(key []byte, getEnd func() uint64, firstMarker uint64) ([]Entry, error) {
+	return d.readEntries(key, getEnd, firstMarker, false)
+}
+
+// readEntries reads the state at log position getEnd(). The position, the
 // memtables and the index iterator are taken under one lock, so the index is
 // neither ahead of that position nor behind the memtables.
-func (d *DB) findVersions(key []byte, getEnd func() uint64, firstMarker uint64) ([]Entry, error) {
+func (d *DB) readEntries(key []byte, getEnd func() uint64, firstMarker uint64, includesNamed bool) ([]Entry, error) {
 	var changes keyChanges
 	name := keyspace.AppendKeyName(make([]byte, 0, len(key)+2), keyspace.State, key)
 	d.mutex.RLock()
@@ -48,10 +59,15 @@ func (d *DB) findVersions(key []byte, getEnd func() uint64, firstMarker uint64) 
 		return nil, err
 	}
 	changes.added = appendIndexedVersions(changes.added, iterator.Iterator, name)
-	if err := iterator.Release(); err != nil {
+	var filter nameFilter
+	if !includesNamed {
+		filter = nameFilter{db: d, state: iterator.Iterator}
+	}
+	live, err := filter.apply(key, changes.resolve(firstMarker))
+	if err := errors.Join(err, filter.close(), iterator.Release()); err != nil {
 		return nil, fmt.Errorf("%w: read the versions of key %q: %w", mergelog.ErrDamaged, key, err)
 	}
-	return changes.resolve(firstMarker), nil
+	return live, nil
 }
 
 func (c *keyChanges) collectFromTables(tables [2]*Memtable, key []byte, end uint64) {

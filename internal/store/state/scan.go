@@ -56,6 +56,8 @@ type Scanner struct {
 
 	key     []byte
 	changes keyChanges
+	// names is zero in the scanner of a Pin, whose callers apply the names themselves.
+	names nameFilter
 	// firstMarker is the argument of IncludeMarkers.
 	firstMarker uint64
 	// generation is DB.generation at the start. skips is nil without a filter.
@@ -72,10 +74,14 @@ type tableCursor struct {
 
 // NewScanner starts a scan of the keys that begin with prefix and are greater than startAfter.
 func (d *DB) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
-	return d.openScanner(prefix, startAfter, d.layers.NewReader(), func() (uint64, []*Memtable, *index.Iterator, error) {
+	scanner, err := d.openScanner(prefix, startAfter, d.layers.NewReader(), func() (uint64, []*Memtable, *index.Iterator, error) {
 		state, err := d.index.NewIterator(keyspace.AppendKeyPrefix(nil, keyspace.State, prefix))
 		return d.options.GetVisibleEnd(), []*Memtable{d.active, d.frozen}, state, err
 	})
+	if err == nil {
+		scanner.names = nameFilter{db: d, state: scanner.state}
+	}
+	return scanner, err
 }
 
 // openScanner calls openState under DB.mutex. It takes over layers.
@@ -148,6 +154,10 @@ func (c *Scanner) Next() ([]byte, []Entry, error) {
 		if c.state.Error() != nil {
 			continue
 		}
+		live, err := c.names.apply(c.key, live)
+		if err != nil {
+			return nil, nil, err
+		}
 		if c.recordKey(live); len(live) > 0 {
 			return c.key, live, nil
 		}
@@ -156,6 +166,9 @@ func (c *Scanner) Next() ([]byte, []Entry, error) {
 
 // IncludeMarkers makes Next also return the markers of purges from log position first on, in the order of their versions.
 func (c *Scanner) IncludeMarkers(first uint64) { c.firstMarker = first }
+
+// IncludeNamed makes Next also return the versions that have merged after their names, which no read shows.
+func (c *Scanner) IncludeNamed() { c.names.state = nil }
 
 // SkipBelow makes Next continue at key or after it.
 func (c *Scanner) SkipBelow(key []byte) {
@@ -356,7 +369,7 @@ func (c *Scanner) Close() error {
 	delete(c.db.scanners, c)
 	c.db.mutex.Unlock()
 	c.layers.Close()
-	var err error
+	err := c.names.close()
 	for _, iterator := range slices.Concat([]*index.Iterator{c.state, c.values, c.finalValues}, c.earlierValues, c.offeredValues) {
 		if iterator != nil {
 			err = errors.Join(err, iterator.Close())

@@ -61,7 +61,10 @@ func (c *Scanner) ReadKey(key []byte) ([]Entry, error) {
 		return nil, err
 	}
 	c.key = append(c.key[:0], key...)
-	live := c.collectVersions()
+	live, err := c.names.apply(c.key, c.collectVersions())
+	if err != nil {
+		return nil, err
+	}
 	return live, c.checkState()
 }
 

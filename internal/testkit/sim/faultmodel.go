@@ -107,9 +107,9 @@ func (m *model) hasForkedWriter(v *modelVersion, doubtful *bitset.BitSet) bool {
 }
 
 // mayFollowItsName reports whether the original block of v can merge after all that supersede v, since none of them descends from it, or a count can have covered it.
-// That merge is blind, so v is live until the next digest scan. After a count, it is only a conflict.
+// That merge is blind, so reads show v if its name is forgotten, or until the next digest scan if a purge has left no later version. After a count, it is only a conflict.
 func (v *modelVersion) mayFollowItsName(e evidence, isWinner bool) bool {
-	return slices.ContainsFunc(v.adders, func(original *modelBlock) bool {
+	return (v.Time < v.key.purgeTimeLimit || !isWinner && v.mayBeNameless()) && slices.ContainsFunc(v.adders, func(original *modelBlock) bool {
 		return !original.isCarrier() && e.mayHaveAny([]*modelBlock{original}) && !slices.ContainsFunc(v.superseders, func(b *modelBlock) bool {
 			return b.history.Test(original.index) && (isWinner || !e.doubtful.Test(original.index) || original.Dot.IsLegacy()) && e.hasAny([]*modelBlock{b})
 		})

@@ -20,7 +20,7 @@ func (s *scenario) configureLateOriginal(uint64) (description string) {
 }
 
 // mergeLateOriginal gives the relay the carrier of a write, and then the block whose version that write has superseded.
-// A checkpoint between them makes that version live again, and the relay's scan for named versions must remove it.
+// A checkpoint between them stores that version again, and the relay's scan for named versions must remove it.
 func (s *scenario) mergeLateOriginal() {
 	relay, tablet := s.nodes[0], s.nodes[1]
 	relay.observed.isCatchingUp = false
@@ -32,8 +32,14 @@ func (s *scenario) mergeLateOriginal() {
 	tablet.start()
 	s.waitUntil("the tablet is ready", func() bool { return tablet.observed.wasReady })
 	s.waitUntil("the relay has removed the revived version", func() bool {
-		live, err := relay.process.store.FindVersions([]byte(lateKey))
-		return err == nil && len(live) == 1
+		scanner, err := relay.process.store.NewScanner([]byte(lateKey), nil)
+		if err != nil {
+			return false
+		}
+		defer scanner.Close()
+		scanner.IncludeNamed()
+		_, stored, err := scanner.Next()
+		return err == nil && len(stored) == 1
 	})
 	if !relay.process.replica.GetVerification(tablet.name).Time.IsZero() {
 		s.failf("revived version: the relay's scan has left it to a verification")
