@@ -8,19 +8,22 @@ sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "lib"))
 from faults import *
 import glob
 UNRELATED_VALUE = os.urandom(4096)
+responses = []
 
 
 def flip_bit_of_unrelated_value():
     for path in glob.glob(f"{tablet.data_directory}/index/*"):
-        with open(path, "r+b") as file:
+        with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
             if (offset := file.read().find(UNRELATED_VALUE[2000:2016])) >= 0:
                 return os.pwrite(file.fileno(), bytes([UNRELATED_VALUE[2000] ^ 1]), offset)
     sys.exit("set-up: no index file of the tablet contains the unrelated value")
 
 
 def write_and_wait():
-    with contextlib.suppress(OSError, http.client.HTTPException):
-        tablet.send("PUT", "/v1/kv/order?wait=relay", b"done")
+    try:
+        responses.append(tablet.send("PUT", "/v1/kv/order?wait=relay", b"done")[:2])
+    except (OSError, http.client.HTTPException) as error:
+        responses.append((None, repr(error)))
 
 
 relay, = start_relays(1)
@@ -32,18 +35,24 @@ wait_for_convergence([relay, second])
 tablet = Node("tablet", peers=[link, second])
 wait_for_convergence([relay, second, tablet])
 link.set_enabled(False)
-stop_node(tablet)
-if not os.environ.get("TEST_CONTROL"):
-    flip_bit_of_unrelated_value()
-tablet.start()
 request = threading.Thread(target=write_and_wait, daemon=True)
 request.start()
-wait_until(lambda: second.get("order")[0] == 200, 30, "set-up: the write's arrival on the second tablet")
-if tablet.send("GET", "/v1/kv/archive/photo")[0] != 200:
-    poll_until(lambda: tablet.get_counter("snapshots_installed") > 0, 12)
+has_arrived = poll_until(lambda: responses or second.get("order")[0] == 200, 30, 0.05) is not None
+require(not responses, f"set-up: the write has ended with {responses} while the relay is unreachable")
+if not has_arrived:
+    sys.exit(f"the write has not reached the second tablet in 30 s; {describe_node(tablet)}; {describe_node(second)}")
+if not os.environ.get("TEST_CONTROL"):
+    # An earlier flip would race with the write: a tablet that has found the damage refuses writes during its rebuild.
+    snapshot_count = tablet.get_counter("snapshots_installed")
+    flip_bit_of_unrelated_value()
+    # Unlike a read, this bypasses the cache, which a background scan of the values may have filled.
+    subprocess.run([BINARY, "verify", "--data", tablet.data_directory], env=ENVIRONMENT, capture_output=True, timeout=60)
+    wait_until(lambda: tablet.get_counter("index_rebuilds") > 0 and tablet.get_counter("snapshots_installed") > snapshot_count, 60, "set-up: the rebuild with the second tablet's state")
 link.set_enabled(True)
 wait_for_convergence([relay, second, tablet])
 require(relay.get("order")[1] == "done", "set-up: the relay lacks the write")
 request.join(20)
 log_message(describe_node(tablet))
-finish_check(["?wait=relay is still open 20 s after convergence, although the relay has the write"] if request.is_alive() else [])
+if request.is_alive():
+    finish_check(["?wait=relay is still open 20 s after convergence, although the relay has the write"])
+finish_check([] if responses[0][0] == 200 else [f"?wait=relay has ended with {responses[0]}, expected 200"])
