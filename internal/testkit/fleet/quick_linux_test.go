@@ -38,6 +38,7 @@ func prepareOptions(t *testing.T, binary string, s *scenario.Scenario) Options {
 
 func runAndCheck(t *testing.T, options Options) {
 	t.Helper()
+	defer logNodesOnFailure(t, options)
 	if err := Run(t.Context(), options); err != nil {
 		t.Fatal(err)
 	}
@@ -49,11 +50,18 @@ func runAndCheck(t *testing.T, options Options) {
 	var output bytes.Buffer
 	if err := report.Write(&output, events, result); err != nil || result.CountViolations() > 0 {
 		t.Errorf("%d violations, report error %v:\n%s", result.CountViolations(), err, &output)
-		logFiles, _ := filepath.Glob(filepath.Join(options.RecordDirectory, logDirectoryName, "*"))
-		for _, logFile := range logFiles {
-			content, _ := os.ReadFile(logFile)
-			t.Logf("%s:\n%s", filepath.Base(logFile), content[max(0, len(content)-4000):])
-		}
+	}
+}
+
+// logNodesOnFailure prints the end of each node's log.
+func logNodesOnFailure(t *testing.T, options Options) {
+	if !t.Failed() {
+		return
+	}
+	logFiles, _ := filepath.Glob(filepath.Join(options.RecordDirectory, logDirectoryName, "*"))
+	for _, logFile := range logFiles {
+		content, _ := os.ReadFile(logFile)
+		t.Logf("%s:\n%s", filepath.Base(logFile), content[max(0, len(content)-4000):])
 	}
 }
 
