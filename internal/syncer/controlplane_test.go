@@ -107,8 +107,9 @@ func (c *scriptedConnection) Send(frames ...[]byte) error {
 	return nil
 }
 
-func (c *scriptedConnection) Close() error  { return nil }
-func (c *scriptedConnection) SampleSocket() {}
+func (c *scriptedConnection) Close() error   { return nil }
+func (c *scriptedConnection) SampleSocket()  {}
+func (c *scriptedConnection) DiscardUnsent() {}
 
 func (c *scriptedConnection) waitForMessage(t *testing.T, expected wire.Message) {
 	t.Helper()
