@@ -25,6 +25,8 @@ type attachmentHost struct {
 
 // openAttachments precedes the sessions of run.
 func (n *Node) openAttachments(run *instance.Run) (err error) {
+	context.AfterFunc(run.Running, run.Replica.GetFiles().ShareClaims(&n.diskClaims))
+	run.Replica.ShareDiskGrowth(&n.diskGrowth, n.name)
 	run.Attachments, err = attachment.Open(run.Running, attachment.Config{
 		Host: attachmentHost{n, run}, Exchange: run.Replica.GetFiles(), Directory: layout.Directory{FS: fileutil.Disk, Path: n.options.DataDirectory},
 		IsRelay: n.isRelay(), CacheBytes: attachmentCacheBytes, RetentionAge: max(0, n.options.RetentionAge), Logger: n.logger,

@@ -1,6 +1,7 @@
 package attachment
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -33,6 +34,7 @@ type collector struct {
 	// The last scan ended at scannedAt, and the next one starts at earliestScan at the soonest, unless isScanRequested.
 	scannedAt, earliestScan time.Time
 	isScanRequested         bool
+	firstScannedAt          time.Time
 	// isFollowing says that the missing files reflect the log below position.
 	isFollowing bool
 	position    uint64
@@ -135,6 +137,7 @@ func (s *Service) scanReferences() error {
 	}
 	s.mutex.Lock()
 	c.scannedAt, c.hasCollected, c.position, c.isFollowing = time.Now(), mayCollect, position, true
+	c.firstScannedAt = cmp.Or(c.firstScannedAt, c.scannedAt)
 	s.mutex.Unlock()
 	if s.config.IsRelay {
 		if err := s.followLog(); err != nil {
@@ -262,11 +265,14 @@ func (s *Service) removeMarked(ref files.Ref) error {
 }
 
 func (s *Service) removeUnpinned(ref files.Ref) error {
+	wasStored := s.config.IsRelay && s.unpinned.HasBytes(ref)
 	err := s.unpinned.Remove(ref)
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.cache.remove(ref)
+		if s.cache.remove(ref); wasStored {
+			s.growthBytes -= ref.Size
+		}
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package attachment
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -240,6 +241,9 @@ func (s *Service) recordCopy(ref files.Ref) {
 	isNew := isInPinned && s.pins[ref] == nil
 	if isNew {
 		s.addPin(ref).isNeeded = true
+		if s.isRefill(ref) {
+			s.growthBytes -= ref.Size
+		}
 	}
 	if isNew || s.record.contains(ref) {
 		s.recordStored(ref)
@@ -248,6 +252,12 @@ func (s *Service) recordCopy(ref files.Ref) {
 	if s.placement.RUnlock(); isNew {
 		s.replicate(ref)
 	}
+}
+
+// isRefill needs the mutex. It reports whether a file that has just arrived is older than this run, or was lost.
+func (s *Service) isRefill(ref files.Ref) bool {
+	entry := s.record.entries[ref]
+	return s.collector.isMarked(ref) || entry.State > StateAbsent || entry.State == StateAbsent && !entry.Since.After(cmp.Or(s.collector.firstScannedAt, entry.Since))
 }
 
 // WaitUntilCopied returns once this relay has each referenced file that a connected relay has now. On a tablet it returns at once.

@@ -159,14 +159,17 @@ func (s *Service) unpin(refs ...files.Ref) (count int) {
 }
 
 func (s *Service) moveToUnpinned(ref files.Ref) error {
+	isNew := !s.unpinned.HasBytes(ref)
 	err := s.pinned.Move(ref, s.unpinned)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.pinned.Remove(ref) // The file is lost, and other nodes have it.
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err == nil && !s.config.IsRelay {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.cache.add(ref)
+	} else if err == nil && isNew {
+		s.growthBytes += ref.Size
 	}
 	return err
 }

@@ -94,10 +94,12 @@ type Service struct {
 	pinCount          uint64
 	status            Status
 	refusedAt         time.Time
-	cache             cache
-	record            record
-	copier            copier
-	collector         collector
+	// growthBytes is the change in the size of the unpinned files since Open, without those that a relay lacked at its first scan or had lost.
+	growthBytes int64
+	cache       cache
+	record      record
+	copier      copier
+	collector   collector
 
 	// uploadRelayName is the relay that a tablet offers its pins to, or "".
 	uploadRelayName string
@@ -204,6 +206,13 @@ func (s *Service) GetUnreplicatedBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.status.UnreplicatedBytes
+}
+
+// GetGrowthBytes returns a number whose changes are the growth of a relay's files. Its refill after a wipe or a loss is no growth.
+func (s *Service) GetGrowthBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.growthBytes + s.status.PinnedBytes
 }
 
 func (s *Service) admitDownload(byteCount int64) error {

@@ -64,6 +64,9 @@ type download struct {
 	exchange   *Exchange
 	file       *File
 	isComplete atomic.Bool
+	// claims has the download from its admission until a failure of the disk or its Close. remainingBytes of the content are not verified.
+	claims         *Claims
+	remainingBytes atomic.Int64
 
 	// syncMutex is held by flush, and writeMutex by a write. Whoever has both may close the file, and sets partial to nil.
 	syncMutex, writeMutex sync.Mutex
@@ -143,7 +146,7 @@ func (e *Exchange) Fetch(now time.Time, store *Store, ref Ref, options Options) 
 }
 
 func (e *Exchange) openDownload(store *Store, ref Ref) (d *download, err error) {
-	d = &download{exchange: e, refusals: make(map[string]bool)}
+	d = &download{exchange: e, claims: e.claims.Load(), refusals: make(map[string]bool)}
 	if store.Has(ref) {
 		d.isComplete.Store(true)
 		d.status = Status{ReceivedBytes: ref.Size, VerifiedPrefix: ref.Size, SavedBytes: ref.Size, IsComplete: true}
@@ -165,26 +168,24 @@ func (e *Exchange) openDownload(store *Store, ref Ref) (d *download, err error) 
 	return d, nil
 }
 
-// admitRest asks for the room that the other running downloads still need too. It takes Exchange.mutex itself.
+// admitRest asks for the room that the other running downloads on the disk still need too.
 func (d *download) admitRest() error {
-	d.exchange.mutex.Lock()
-	ownBytes, otherBytes := d.file.ref.Size-d.status.ReceivedBytes, int64(0)
-	for _, other := range d.exchange.downloads {
-		if other != d && other.status.Err == nil {
-			otherBytes += other.file.ref.Size - other.status.ReceivedBytes
-		}
-	}
-	d.exchange.mutex.Unlock()
+	ownBytes := d.remainingBytes.Load()
 	if ownBytes == 0 {
 		return nil
 	}
-	return d.file.store.admit(ownBytes + otherBytes)
+	err := d.file.store.admit(ownBytes + d.claims.add(d))
+	if err != nil {
+		d.claims.remove(d)
+	}
+	return err
 }
 
 func (d *download) resetSegments(isVerified []bool) {
 	d.missingCount = len(isVerified)
 	d.isVerified, d.isRequested = make([]bool, d.missingCount), make([]bool, d.missingCount)
 	d.status.ReceivedBytes, d.status.VerifiedPrefix, d.cursor = 0, 0, 0
+	d.remainingBytes.Store(d.file.ref.Size)
 	for segment := range isVerified {
 		if isVerified[segment] {
 			d.markVerified(segment)
@@ -203,6 +204,7 @@ func (d *download) markVerified(segment int) {
 	if d.missingCount--; segment != ref.getListSegment() {
 		start, end := ref.getBounds(segment)
 		status.ReceivedBytes += end - start
+		d.remainingBytes.Add(start - end)
 	}
 	for status.VerifiedPrefix < ref.Size && d.isVerified[status.VerifiedPrefix/ExtentBytes] {
 		status.VerifiedPrefix = min(status.VerifiedPrefix+ExtentBytes, ref.Size)
@@ -312,6 +314,7 @@ func (h *Download) Close() error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	d.partial = nil
+	d.claims.remove(d)
 	return d.file.Close()
 }
 

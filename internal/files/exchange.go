@@ -18,6 +18,7 @@ const syncBytes, syncInterval = 8 << 20, time.Second
 type Exchange struct {
 	flushRequests chan struct{}
 	sentBytes     atomic.Uint64
+	claims        atomic.Pointer[Claims]
 
 	// mutex guards the rest, and the control state of each download and peer. Its holder never uses the disk.
 	mutex  sync.Mutex
@@ -33,7 +34,11 @@ type Exchange struct {
 }
 
 // NewExchange returns an exchange without peers. Its owner calls Tick, and either Run or Flush.
-func NewExchange() *Exchange { return &Exchange{flushRequests: make(chan struct{}, 1)} }
+func NewExchange() *Exchange {
+	e := &Exchange{flushRequests: make(chan struct{}, 1)}
+	e.claims.Store(new(Claims))
+	return e
+}
 
 // Serve lets the peers read the complete files of store.
 func (e *Exchange) Serve(store *Store) {
@@ -183,6 +188,7 @@ func (d *download) discardUnsynced() {
 
 func (d *download) recordDiskError(now time.Time, err error) {
 	d.status.Err = err
+	d.claims.remove(d)
 	d.retry.RecordFailure(now, retryPolicy)
 	d.setPeer(nil)
 	d.notify()
