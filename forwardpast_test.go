@@ -153,3 +153,25 @@ func TestForwardCopiesTheContentOfAReferenceThatTheDestinationHasPatched(t *test
 	putValue(t, north, "photo", reference)
 	expectPhoto(t, north, "photo", photo)
 }
+
+func TestRevertFailsIfAnotherAuthorsForwardedVersionMayHaveASelectedPatch(t *testing.T) {
+	relay, north, tablet, _ := openForwardingFleet(t)
+	putValue(t, relay, "north/1", `{"a":0,"b":0}`)
+	patchDocument(t, relay, "north/1", `{"b":1}`, nil)
+	forwardOnce(t, relay)
+	expectReverts(t, north, "map[]")
+	waitForConvergence(t, relay, tablet)
+	patchDocument(t, tablet, "north/1", `{"a":1}`, nil)
+	waitForConvergence(t, relay, tablet)
+	patchDocument(t, relay, "north/1", `{"b":2}`, nil)
+	forwardOnce(t, relay)
+	var failure error
+	for _, err := range north.Revert(t.Context(), dagkv.RevertOptions{Author: "tablet", Since: time.Unix(1, 0)}) {
+		failure = err
+	}
+	requireErrorIs(t, failure, dagkv.ErrInvalid)
+	expectReverts(t, relay, "map[north/1:restored]")
+	forwardOnce(t, relay)
+	expectReverts(t, north, "map[]")
+	expectDocument(t, north, "north/1", `{"a":0,"b":2}`, 1, 0)
+}

@@ -170,26 +170,6 @@ func (d *documentReverter) undoPatches() error {
 	return nil
 }
 
-// checkHiddenEdits fails if the document has an edit since options.Since whose writer has written none of the versions unselected.
-// A forwarded version has the edits of the versions that it had merged in its source, and their authors are unknown here.
-func (d *documentReverter) checkHiddenEdits(unselected []block.Version) error {
-	writers := d.reversion.Document.ListWritersSince(d.getSinceMillis())
-	var parsed document.Document
-	for i := 0; i < len(unselected) && len(writers) > 0; i++ {
-		step, err := d.readVersion(unselected[i])
-		if err != nil {
-			return err
-		}
-		if d.parseVersion(&parsed, &step) {
-			delete(writers, parsed.GetLastWriter())
-		}
-	}
-	if len(writers) > 0 {
-		return errHistoryPruned
-	}
-	return nil
-}
-
 func (d *documentReverter) readContent(version block.Version) (keyhistory.Step, error) {
 	step, err := d.readVersion(version)
 	if err == nil && !step.HasContent {

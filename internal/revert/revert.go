@@ -103,6 +103,8 @@ type reverter struct {
 	incompleteFills []store.Fill
 	// hasUnreportedGap says that keys may omit a selected delete that is purged, and that no result has been Pruned.
 	hasUnreportedGap bool
+	// mayHideEdits says that a block since Since has unknown predecessors, and that no result has been Pruned.
+	mayHideEdits bool
 	// purges has the purges of each listed key. purgePositions are the blocks that it covers.
 	purges         map[string][]keyPurge
 	purgePositions roaring64.Bitmap
@@ -151,6 +153,7 @@ func (r *reverter) revertKeys(ctx context.Context, yield func(Result, error) boo
 		}
 		for _, result := range results {
 			r.hasUnreportedGap = r.hasUnreportedGap && result.Outcome != Pruned
+			r.mayHideEdits = r.mayHideEdits && result.Outcome != Pruned
 			if !yield(result, nil) {
 				return nil
 			}
@@ -162,6 +165,9 @@ func (r *reverter) revertKeys(ctx context.Context, yield func(Result, error) boo
 	if r.hasUnreportedGap {
 		return fmt.Errorf("%w: this node's history was incomplete, so the revert may have omitted deletes of %s whose tombstones are purged; "+
 			"repeat it on a relay with complete history", api.ErrInvalid, r.options.Author)
+	}
+	if r.mayHideEdits {
+		return r.table.UseRun(r.run, r.checkUnlistedDocuments)
 	}
 	return nil
 }
@@ -251,6 +257,9 @@ func (r *reverter) visitBlocks(ctx context.Context, visitBlock func(source *stor
 
 func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelected bool) error {
 	content, position := &source.Blocks[blockIndex], source.First+uint64(blockIndex)
+	r.mayHideEdits = r.mayHideEdits || content.MayLackPredecessors() && slices.ContainsFunc(content.Operations, func(operation block.Operation) bool {
+		return max(content.Time, operation.Time) >= r.getSinceMillis() && bytes.HasPrefix(operation.Key, r.prefix)
+	})
 	if string(content.Author) != r.options.Author {
 		return nil
 	}

@@ -15,6 +15,6 @@ and would give its values to a token that is limited to the destination.
 **Other places.** The history of a key marks a forwarded version as truncated. Chains of selected writes end at one. Versions that a carrier names and the dataset has never had do not count as pruned.
 
 **Cost.** A forwarded write is skipped even if its predecessor was forwarded too. So is a carried write of the first release, whose carrier looks the same.
-A selected patch that reached the destination only inside another author's version is not listed, unless the device has also written that key there.
+A key that has a selected patch only inside another author's version cannot be listed. If a block since `--since` is forwarded, the revert scans the other documents, and ends with an error at one with such edits, whoever has made them.
 
 **Tests.** `cases/reverts/revert_deletes_forwarded_orders.py`, `revert_undoes_other_edits_of_forwarded_key.py`, `TestRevertSkipsForwardedWritesUntilTheSourceHasRevertedThem`, `TestRevertRestoresAForwardedVersionWhoseAncestorsStayInTheSource`.
