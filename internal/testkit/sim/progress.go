@@ -38,10 +38,14 @@ func (p *process) measureProgress() progress {
 	return measured
 }
 
-// measureLayerFiles returns the saved bytes of each layer file of a relay. A partial file has its final size, and zeros in place of the missing bytes.
+// measureLayerFiles returns the saved bytes of each layer file of a node. A partial file has its final size, and zeros in place of the missing bytes.
 func (n *node) measureLayerFiles() map[string]int64 {
 	savedBytes := make(map[string]int64)
-	for path, size := range listFileSizes(n.disk, cutDirectory) {
+	directory := cutDirectory
+	if !n.isRelay {
+		directory = n.process.store.GetLayerDirectory()
+	}
+	for path, size := range listFileSizes(n.disk, directory) {
 		name, isPartial := strings.CutSuffix(path, ".part")
 		if isPartial {
 			content, _ := fileutil.ReadFile(n.disk, path) // An unreadable file has no saved bytes.
@@ -52,7 +56,7 @@ func (n *node) measureLayerFiles() map[string]int64 {
 	return savedBytes
 }
 
-// updateLayerProgress reports whether the previous connection has sent file data to a relay that has saved more of a layer file since.
+// updateLayerProgress reports whether the previous connection has sent file data to a node that has saved more of a layer file since.
 func (l *link) updateLayerProgress() (hasGrown bool) {
 	for i, end := range l.ends {
 		savedBytes := end.measureLayerFiles()
