@@ -141,7 +141,7 @@ func (n *Node) WaitUntilCurrent(timeoutMilliseconds int64) error {
 	return callWithTimeout(timeoutMilliseconds, n.waitUntilCurrent)
 }
 
-// WaitForPosition waits until the write with the position of a WriteResult from any device is merged here. It works offline.
+// WaitForPosition waits until the write with the position of a WriteResult from any device is merged here. A pruned write of another device may need a peer.
 func (n *Node) WaitForPosition(position string, timeoutMilliseconds int64) error {
 	return callWithTimeout(timeoutMilliseconds, func(ctx context.Context) error { return n.node.WaitForPosition(ctx, dagkv.Position(position)) })
 }
