@@ -9,11 +9,11 @@ import (
 )
 
 // nextRelease is the version that the section "Unreleased" of CHANGELOG.md will get. Raise it after each release.
-const nextRelease = "v0.4.0"
+const nextRelease = "v0.5.0"
 
 // GetRelease returns the version of the dagkv module in this program. A build of a tagged commit returns the tag.
-// Any other returns a prerelease, such as "v0.4.0-20270109225016-47eee0312345" with the time and hash of its commit,
-// or "v0.4.0-dev" if the build does not record them.
+// Any other returns a prerelease, such as "v0.5.0-20270109225016-47eee0312345" with the time and hash of its commit,
+// or "v0.5.0-dev" if the build does not record them.
 func GetRelease() string {
 	if info, found := debug.ReadBuildInfo(); found {
 		for _, module := range append(info.Deps, &info.Main) {
