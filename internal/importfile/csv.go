@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/norvane/dagkv"
@@ -28,7 +29,7 @@ const (
 // separatorLinePattern matches the first line by which a file tells Excel its separator.
 var separatorLinePattern = regexp.MustCompile(`^"?sep=(.)"?[,;\t ]*\r?\n`)
 
-// totalPattern matches the first cell of the row of totals that ends a report.
+// totalPattern matches the key of the row of totals that ends a report.
 var totalPattern = regexp.MustCompile(`^(?i)(grand )?(totals?|sum):?$`)
 
 // csvDialect is how the cells of a file are separated.
@@ -55,7 +56,7 @@ type csvHeader struct {
 
 // parseCSV makes each row a document, with the text of each cell as a string.
 func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
-	buffered, prefix, err := peekCSV(input)
+	buffered, prefix, err := peekCSV(transform.NewReader(input, doubledReturnRemover{}))
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 		if header.isOtherHeader(cells) {
 			return fmt.Errorf("line %d looks like the header of another file, whose columns differ from those of line %d; import each file by itself", line, header.line)
 		}
-		if totalLine = 0; slices.Contains(header.keyIndexes, 0) && totalPattern.MatchString(cells[0]) {
+		if totalLine = 0; slices.ContainsFunc(header.keyIndexes, func(index int) bool { return totalPattern.MatchString(cells[index]) }) {
 			totalLine = line
 		}
 		next := record{position: line}
@@ -129,6 +130,27 @@ func (r carriageReturnReplacer) Read(buffer []byte) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// doubledReturnRemover turns CR CR LF into CR LF. A CSV writer whose output passes through Windows' text mode ends its rows so.
+type doubledReturnRemover struct{ transform.NopResetter }
+
+func (doubledReturnRemover) Transform(output, input []byte, atEOF bool) (outputBytes, inputBytes int, err error) {
+	const lineEnd = "\r\r\n"
+	for ; inputBytes < len(input); inputBytes++ {
+		rest := input[inputBytes:]
+		switch {
+		case rest[0] == '\r' && bytes.HasPrefix(rest, []byte(lineEnd)):
+			continue
+		case rest[0] == '\r' && !atEOF && bytes.HasPrefix([]byte(lineEnd), rest):
+			return outputBytes, inputBytes, transform.ErrShortSrc
+		case outputBytes == len(output):
+			return outputBytes, inputBytes, transform.ErrShortDst
+		}
+		output[outputBytes] = rest[0]
+		outputBytes++
+	}
+	return outputBytes, inputBytes, nil
 }
 
 // findHeader selects the separator with which the first row has the columns of the key.
@@ -186,8 +208,12 @@ func (t keyTemplate) listHeaderCandidates(prefix []byte, separator rune, firstLi
 		if row.line, _ = reader.FieldPos(0); row.line < firstLine || isBlankRow(cells) {
 			continue
 		}
-		row.hasPadding = len(cells) > 1 && bytes.Count(lines[row.line-1], []byte(string(separator)+" ")) >= len(cells)-1
-		for _, cell := range cells {
+		row.hasPadding = len(cells) > 1
+		for i, cell := range cells {
+			if line, column := reader.FieldPos(i); i > 0 {
+				text := lines[line-1]
+				row.hasPadding = row.hasPadding && bytes.HasSuffix(text[:min(column-1, len(text))], []byte(" "))
+			}
 			row.names = append(row.names, trimColumnName(cell))
 		}
 		for _, name := range t.names {
@@ -220,8 +246,12 @@ func (h csvHeader) isBetterThan(other csvHeader) bool {
 	return len(h.names) > len(other.names)
 }
 
-// isOtherHeader reports whether cells names each column of the key, and most other columns too, in any order and letter case.
+// isOtherHeader reports whether cells has the names of the key's columns in their places, or has those and most other names in any order
+// and letter case, or has them after the byte order mark of a concatenated file.
 func (h csvHeader) isOtherHeader(cells []string) bool {
+	if !slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index >= len(cells) || !isColumnName(cells[index], h.names[index]) }) {
+		return true
+	}
 	hasName := func(name string) bool {
 		return slices.ContainsFunc(cells, func(cell string) bool { return strings.EqualFold(trimColumnName(cell), name) })
 	}
@@ -234,7 +264,7 @@ func (h csvHeader) isOtherHeader(cells []string) bool {
 			nameCount++
 		}
 	}
-	return nameCount > 1 && 2*nameCount > len(h.names)
+	return nameCount > 1 && 2*nameCount > len(h.names) || strings.HasPrefix(cells[0], "\ufeff")
 }
 
 func trimColumnName(cell string) string { return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) }

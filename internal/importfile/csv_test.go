@@ -22,6 +22,8 @@ func TestCSVReadsAlikeHoweverItWasSaved(t *testing.T) {
 		strings.TrimSpace(clean),
 		strings.ReplaceAll(clean, "\n", "\r\n"),
 		strings.ReplaceAll(clean, "\n", "\r"),
+		strings.ReplaceAll(clean, "\n", "\r\r\n"),
+		strings.ReplaceAll(clean, "\n", strings.Repeat("\r\r\n", 5000)),
 		strings.ReplaceAll(clean, "\n", ",\n"),
 		strings.ReplaceAll(clean, ",", ";"),
 		strings.ReplaceAll(clean, ",", "|"),
@@ -44,6 +46,8 @@ func TestCSVKeepsTheTextOfCells(t *testing.T) {
 	checkOperations(t, csvOptions, "id,note\n1, true\n", `o/1={"id":"1","note":" true"}`)
 	checkOperations(t, csvOptions, "ID\ntotal\n1", `o/total={"ID":"total"}`, `o/1={"ID":"1"}`)
 	checkOperations(t, csvOptions, "id,note\n")
+	checkOperations(t, csvOptions, "id,\"a, b\"\n1, 2\n", `o/1={"id":"1","a, b":" 2"}`)
+	checkOperations(t, csvOptions, "id, \"a,\nb\", c\n1, 2, 3\n", `o/1={"id":"1","a,\nb":"2","c":"3"}`)
 	checkOperations(t, csvOptions, "id,name\nID,Idaho\n", `o/ID={"id":"ID","name":"Idaho"}`)
 	checkOperations(t, Options{Format: FormatCSV, KeyTemplate: "{site name}/{id}.json"}, "id,site name\n1,north\n", `north/1.json={"id":"1","site name":"north"}`)
 }
@@ -75,6 +79,9 @@ func TestCSVErrorsNameTheCause(t *testing.T) {
 		"id,site\n1,12\" pipe":           "line 2: bare",
 		"id,a,b\n1,x,y\nid,b,a\n2,y,x":   "line 3 looks like the header of another file",
 		"id,a,b\n1,x,y\nA,ID,c\n2,y,x":   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\nid,c,d\n2,y,x":   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\n\ufeffc,id,d":    "line 3 looks like the header of another file",
+		"hours,id\n2,1\n2,Total":         "line 3: the last row looks like a row of totals",
 		"id,site\r1,a\r2,b\r\n":          "mixes line breaks",
 		"id,_dagkv\n1,a":                 "is reserved",
 		"PK\x03\x04\x14\x00":             "spreadsheet",
