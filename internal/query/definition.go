@@ -23,7 +23,7 @@ const (
 )
 
 // formatVersion is part of each directory name, so a change of the encoding rebuilds the indexes.
-const formatVersion = 1
+const formatVersion = 2
 
 var namePattern, invalidEscapePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`), regexp.MustCompile(`~([^01]|$)`)
 

@@ -35,40 +35,39 @@ type memberEncoder struct {
 func (e *memberEncoder) encodeMembers(object []byte) string {
 	var encoded []byte
 	for _, path := range e.paths {
-		e.decoder.Reset(bytes.NewBuffer(object), storedValueOptions...)
-		encoded = appendValue(encoded, findMember(&e.decoder, path))
+		value := object
+		for _, name := range path {
+			value = e.findChild(value, name)
+		}
+		encoded = appendValue(encoded, value)
 	}
 	e.decoder.Reset(new(bytes.Buffer)) // It must not retain object.
 	return string(encoded)
 }
 
-// findMember returns nil for an absent member. The decoder reads valid JSON.
-func findMember(decoder *jsontext.Decoder, path []string) jsontext.Value {
-	for _, name := range path {
-		container, err := decoder.ReadToken()
-		kind := container.Kind()
-		if err != nil || kind != '{' && kind != '[' {
+// findChild returns the member or the element name of parent, which is valid JSON, or nil. Of two members with one name the later counts.
+func (e *memberEncoder) findChild(parent []byte, name string) (child []byte) {
+	e.decoder.Reset(bytes.NewBuffer(parent), storedValueOptions...)
+	container, err := e.decoder.ReadToken()
+	kind := container.Kind()
+	if err != nil || kind != '{' && kind != '[' {
+		return nil
+	}
+	for i := 0; e.decoder.PeekKind() != '}' && e.decoder.PeekKind() != ']'; i++ {
+		isMatch := kind == '[' && strconv.Itoa(i) == name
+		if kind == '{' {
+			token, err := e.decoder.ReadToken()
+			isMatch = err == nil && token.String() == name
+		}
+		value, err := e.decoder.ReadValue()
+		if err != nil {
 			return nil
 		}
-		for i := 0; ; i++ {
-			if next := decoder.PeekKind(); next == '}' || next == ']' {
-				return nil
-			}
-			if kind == '[' && strconv.Itoa(i) == name {
-				break
-			}
-			if kind == '{' {
-				if token, err := decoder.ReadToken(); err == nil && token.String() == name {
-					break
-				}
-			}
-			if decoder.SkipValue() != nil {
-				return nil
-			}
+		if end := int(e.decoder.InputOffset()); isMatch {
+			child = parent[end-len(value) : end]
 		}
 	}
-	value, _ := decoder.ReadValue()
-	return value
+	return child
 }
 
 // appendValue takes valid JSON without surrounding whitespace, or nil.

@@ -29,8 +29,11 @@ func TestEncodingKeepsTheOrderOfValues(t *testing.T) {
 }
 
 func TestMembersFollowJSONPointers(t *testing.T) {
-	const object = `{"skipped":{"a/b":0},"a/b":{"~":[5,{"c":"x"}]},"n":1}`
-	for member, expected := range map[string]string{"/a~1b/~0/1/c": `"x"`, "/a~1b/~0/0": "5", "/a~1b/~0/2": "null", "/n/x": "null", "/absent": "null", "n": "1", "/skipped": "{}"} {
+	const object = `{"skipped":{"a/b":0},"a/b":{"~":[5,{"c":"x"}]},"n":1,"twice":{"a":1,"a":2,"b":{"c":3},"b":{}}}`
+	for member, expected := range map[string]string{
+		"/a~1b/~0/1/c": `"x"`, "/a~1b/~0/0": "5", "/a~1b/~0/2": "null", "/n/x": "null", "/absent": "null", "n": "1", "/skipped": "{}",
+		"/twice/a": "2", "/twice/b/c": "null",
+	} {
 		encoder := memberEncoder{paths: Definition{Members: []string{member}}.listPaths()}
 		if actual := encoder.encodeMembers([]byte(object)); actual != string(appendValue(nil, []byte(expected))) {
 			t.Errorf("member %s is %q, expected the encoding of %s", member, actual, expected)

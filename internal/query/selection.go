@@ -67,7 +67,7 @@ func encodeValues(name string, values [][]byte) (string, error) {
 	var encoded []byte
 	for _, text := range values {
 		value := jsontext.Value(bytes.TrimSpace(text))
-		if !value.IsValid() {
+		if !value.IsValid(storedValueOptions...) {
 			return "", fmt.Errorf(`%s %.64q is not JSON; a string needs its quotes, as in "open"`, name, text)
 		}
 		if kind := value.Kind(); (kind == '{' || kind == '[') && name != "start_after" {

@@ -21,7 +21,13 @@ func ParseIndex(text string) (dagkv.Index, error) {
 	if separator < 0 {
 		return dagkv.Index{}, Errorf(dagkv.ErrInvalid, "index %.80q is not NAME:PREFIX:POINTER[,POINTER]..., as in jobs:orders/:/technician,/day", text)
 	}
-	return dagkv.Index{Name: name, Prefix: rest[:separator], Members: strings.Split(rest[separator+1:], ",")}, nil
+	members := strings.Split(rest[separator+1:], ",")
+	for _, member := range members {
+		if !strings.HasPrefix(member, "/") {
+			return dagkv.Index{}, Errorf(dagkv.ErrInvalid, "index %.64q: member %.64q is not a JSON Pointer; start it with /, directly after the comma", name, member)
+		}
+	}
+	return dagkv.Index{Name: name, Prefix: rest[:separator], Members: members}, nil
 }
 
 // IndexQuery is dagkv.IndexOptions as JSON texts. An empty one is absent, and StartAfter is an array.
