@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
+	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -25,7 +27,7 @@ edits that have lost a conflict: --conflicts saves their versions, and --format 
 	outputFile, format := addOutputFlag(command), addFormatFlag(command)
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
 	isStaged := command.Flags().Bool("staged", false, "save the writes that wait for a missing block instead")
-	isConflicts := command.Flags().Bool("conflicts", false, "save every live version of the conflicting keys instead, each winner last")
+	isConflicts := command.Flags().Bool("conflicts", false, "save every live version of the conflicting keys instead, each key's value last")
 	isRaw := addRawFlag(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		path, selection := getArgument(session.arguments, 0, *outputFile), buildSelection(nil)
@@ -53,37 +55,79 @@ edits that have lost a conflict: --conflicts saves their versions, and --format 
 			session.output.asJSON = true
 			return session.output.printRecords(session.Scan(ctx, selection, buildOptions()...))
 		}
-		var counter conflictLineCounter
-		err := saveOutput(session.output, path, func(output io.Writer) error {
-			return session.Export(ctx, selection, io.MultiWriter(output, &counter), buildOptions()...)
-		})
-		if err == nil && counter.lineCount > 0 {
-			printWarning("the export omits the conflicting edits of some keys: %d; --conflicts saves them", counter.lineCount)
-		}
-		return err
+		return exportValues(ctx, session, selection, path, buildOptions())
 	})
 }
 
-// conflictLineCounter counts the lines of a scan that have the field "conflicts". Within a string, its quotes would be escaped.
-type conflictLineCounter struct {
-	lineCount int
-	// tail is the end of the previous chunks, which may have the start of the field.
-	tail []byte
+// exportValues warns of the edits that the export omits, and of the lines that an import would refuse.
+func exportValues(ctx context.Context, session *session, selection dagkv.ScanOptions, path string, options []client.Option) error {
+	var checker exportChecker
+	err := saveOutput(session.output, path, func(output io.Writer) error {
+		return session.Export(ctx, selection, io.MultiWriter(output, &checker), options...)
+	})
+	if err != nil {
+		return err
+	}
+	// A scan has no line for a key whose edit has lost to a delete. A limit ends it at its last key.
+	isLimited := selection.Limit > 0 && checker.lineCount == selection.Limit
+	if selection.Limit = 0; isLimited {
+		last, err := checker.decoder.DecodeRecord(checker.lastLine)
+		if err != nil {
+			return err
+		}
+		if selection.Reverse {
+			selection.StartAfter = last.Key
+		} else {
+			selection.End = last.Key
+		}
+	}
+	for record, err := range session.Conflicts(ctx, selection, options...) {
+		if err != nil {
+			return fmt.Errorf("the export is complete, but it is unknown whether it omits conflicts: %w", err)
+		}
+		if record.Deleted {
+			checker.conflictCount++
+		}
+	}
+	if checker.conflictCount > 0 {
+		printWarning("the export omits the conflicting edits of some keys: %d; --conflicts saves them", checker.conflictCount)
+	}
+	return nil
 }
 
-func (c *conflictLineCounter) Write(chunk []byte) (int, error) {
-	const field = `,"conflicts":`
-	const overlapBytes = len(field) - 1
-	c.tail = append(c.tail, chunk[:min(len(chunk), overlapBytes)]...)
-	c.lineCount += bytes.Count(c.tail, []byte(field)) + bytes.Count(chunk, []byte(field))
-	if len(chunk) > overlapBytes {
-		c.tail = append(c.tail[:0], chunk[len(chunk)-overlapBytes:]...)
+// exportChecker reads the lines of a scan. It counts those with conflicts, and warns of each merged document that is too large for a put.
+type exportChecker struct {
+	lineCount, conflictCount int
+	line, lastLine           []byte
+	decoder                  protocol.LineDecoder
+}
+
+func (c *exportChecker) Write(chunk []byte) (int, error) {
+	for part := range bytes.Lines(chunk) {
+		if c.line = append(c.line, part...); bytes.HasSuffix(part, []byte("\n")) {
+			c.checkLine()
+			c.line, c.lastLine = c.lastLine[:0], c.line
+		}
 	}
-	c.tail = c.tail[max(0, len(c.tail)-overlapBytes):]
 	return len(chunk), nil
 }
 
-// exportConflicts writes each key's winner last, so that an import of the output keeps that value.
+func (c *exportChecker) checkLine() {
+	// Within a string, the quotes of the field would be escaped.
+	if c.lineCount++; bytes.Contains(c.line, []byte(`,"conflicts":`)) {
+		c.conflictCount++
+	}
+	// The stamps of its ranks can make a value several times as large.
+	if len(c.line) < dagkv.MaxValueBytes/8 {
+		return
+	}
+	if operation, err := c.decoder.DecodeOperation(c.line); errors.Is(err, dagkv.ErrTooLarge) {
+		printWarning("an import will stop at line %d, key %.80q: %s; shorten that line first, or keep the merge whole with a backup or --format car",
+			c.lineCount, operation.Key, err)
+	}
+}
+
+// exportConflicts writes each key's winner last, or after it the merged document, so that an import of the output keeps that value.
 func exportConflicts(ctx context.Context, session *session, selection dagkv.ScanOptions, output io.Writer, options []client.Option) error {
 	for conflict, err := range session.Conflicts(ctx, selection, options...) {
 		if err == nil {
@@ -97,18 +141,34 @@ func exportConflicts(ctx context.Context, session *session, selection dagkv.Scan
 }
 
 func exportVersions(ctx context.Context, session *session, key string, output io.Writer) error {
-	var winnerLine []byte
+	var winner *dagkv.Record
 	for version, err := range session.StreamVersions(ctx, key, dagkv.VersionOptions{}) {
 		if err != nil {
 			return err
 		}
 		record := dagkv.Record{Key: key, Value: version.Value, Version: version.Version, Deleted: version.Deleted}
-		if line := append(protocol.AppendRecord(nil, record), '\n'); winnerLine == nil {
-			winnerLine = line
-		} else if _, err := output.Write(line); err != nil {
+		if winner == nil {
+			winner = &record
+		} else if err := writeRecord(output, record); err != nil {
 			return err
 		}
 	}
-	_, err := output.Write(winnerLine)
+	if winner == nil {
+		return nil
+	}
+	if err := writeRecord(output, *winner); err != nil || !document.MayHaveStamps(winner.Value) {
+		return err
+	}
+	for merged, err := range session.Scan(ctx, dagkv.ScanOptions{Prefix: key, Limit: 1}) {
+		if err != nil || merged.Key != key {
+			return err
+		}
+		return writeRecord(output, merged)
+	}
+	return nil
+}
+
+func writeRecord(output io.Writer, record dagkv.Record) error {
+	_, err := output.Write(append(protocol.AppendRecord(nil, record), '\n'))
 	return err
 }
