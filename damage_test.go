@@ -197,7 +197,7 @@ func TestPrunedTabletWithoutItsIndexKeepsUnreplicatedWrites(t *testing.T) {
 func TestWritesAboveALostBlockCanBeRescued(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	putValue(t, relay, "obsolete", "merged")
+	obsolete := putValue(t, relay, "obsolete", "merged")
 	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
 	offline := fleet.open("tablet", identity.RoleTablet)
 	value := makeRandomBytes(7, 1000)
@@ -212,7 +212,10 @@ func TestWritesAboveALostBlockCanBeRescued(t *testing.T) {
 		requireNoError(t, err)
 		actual = append(actual, record)
 	}
-	expected := []dagkv.Record{{Key: "own", Value: []byte("intact"), Version: put.Version}, {Key: "obsolete", Deleted: true, Version: deletion.Version}}
+	expected := []dagkv.Record{
+		{Key: "own", Value: []byte("intact"), Version: put.Version, Staged: &dagkv.StagedVersion{Version: put.Version}},
+		{Key: "obsolete", Deleted: true, Version: deletion.Version, Staged: &dagkv.StagedVersion{Version: deletion.Version, Supersedes: []dagkv.Version{obsolete.Version}}},
+	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("StagedWrites = %+v, expected %+v", actual, expected)
 	}

@@ -84,7 +84,15 @@ func (n *Node) ApplyWithoutAbsentDeletes(ctx context.Context, operations []Opera
 // An import hides no edit. It skips a value that the key already has, or on which its patches build, and fails with ErrConditionFailed
 // at any other put or delete of a patched key. Operation.Previous writes only what has changed, and Operation.Overwrite replaces the key.
 func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error], batchSize int) (saved int, err error) {
-	return n.table.Import(ctx, operations, batchSize)
+	return n.table.Import(ctx, operations, batchSize, nil)
+}
+
+// ImportWithSkips is Import, except that it continues after an operation that the state of its key refuses. It passes the index and the error
+// of each to reportSkip, in order and on another goroutine than the iteration of operations. The count that it returns includes them.
+func (n *Node) ImportWithSkips(
+	ctx context.Context, operations iter.Seq2[Operation, error], batchSize int, reportSkip func(index int, err error),
+) (saved int, err error) {
+	return n.table.Import(ctx, operations, batchSize, reportSkip)
 }
 
 // MaxResultBytes returns the limit of a result that is returned whole, such as that of Versions: 16 MiB on a tablet, 1 GiB on a relay.

@@ -16,12 +16,14 @@ const (
 	// stagedWindowBytes is what one pass over the staged packs sorts. It holds up to twice that, and one pack more.
 	stagedWindowBytes = 2 << 20
 	// stagedWriteOverhead is the memory of a stagedWrite without its key and value.
-	stagedWriteOverhead = 96
+	stagedWriteOverhead = 120
+	// stagedVersionBytes is the memory of a block.Version.
+	stagedVersionBytes = 16
 )
 
 // StagedWrites yields the writes that are stored here but hidden behind a missing block, in ascending order of their
 // versions, so each follows those that it supersedes. They are not part of the state: it serves to rescue them when that
-// block is lost for good. It works in every state of the node.
+// block is lost for good, by an Import with Operation.Staged. It works in every state of the node.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		release, err := n.gate.ReadBudget.AcquirePackReader()
@@ -46,17 +48,24 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 }
 
 type stagedWrite struct {
-	version   block.Version
-	key       string
-	value     []byte
-	isDeleted bool
+	version    block.Version
+	key        string
+	value      []byte
+	isDeleted  bool
+	supersedes []block.Version
 }
 
 func (w stagedWrite) makeRecord() Record {
-	return Record{Key: w.key, Value: w.value, Version: Version(w.version.String()), Deleted: w.isDeleted}
+	staged := &StagedVersion{Version: Version(w.version.String())}
+	for _, version := range w.supersedes {
+		staged.Supersedes = append(staged.Supersedes, Version(version.String()))
+	}
+	return Record{Key: w.key, Value: w.value, Version: staged.Version, Deleted: w.isDeleted, Staged: staged}
 }
 
-func (w stagedWrite) getSize() int { return stagedWriteOverhead + len(w.key) + len(w.value) }
+func (w stagedWrite) getSize() int {
+	return stagedWriteOverhead + len(w.key) + len(w.value) + stagedVersionBytes*len(w.supersedes)
+}
 
 // stagedCursor is a position among the unmerged blocks of the journal, and then among the staged packs.
 type stagedCursor struct {
@@ -150,7 +159,7 @@ func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version, 
 			}
 			if s.overlapsWindow(version, version) {
 				value := keyvalue.CopyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
-				write := stagedWrite{version, string(operation.Key), value, operation.Deleted}
+				write := stagedWrite{version, string(operation.Key), value, operation.Deleted, slices.Clone(operation.Supersedes)}
 				s.window, s.windowBytes = append(s.window, write), s.windowBytes+write.getSize()
 			}
 		}

@@ -22,7 +22,11 @@ func TestStagedWritesAscendByVersion(t *testing.T) {
 	for index := range writeCount {
 		key, value := fmt.Sprint("order/", index%3), makeRandomBytes(byte(index), valueBytes)
 		written := putValue(t, relay, key, string(value))
-		if expected = append(expected, dagkv.Record{Key: key, Value: value, Version: written.Version}); index%8 == 1 {
+		staged := &dagkv.StagedVersion{Version: written.Version}
+		if index >= 3 {
+			staged.Supersedes = []dagkv.Version{expected[index-3].Version}
+		}
+		if expected = append(expected, dagkv.Record{Key: key, Value: value, Version: written.Version, Staged: staged}); index%8 == 1 {
 			withheld = append(withheld, written.Block)
 		}
 	}

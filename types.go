@@ -30,6 +30,9 @@ type Record = api.Record
 // KeyVersion is one live version of a key.
 type KeyVersion = api.KeyVersion
 
+// StagedVersion is the version of a write that waits for a missing block, with the versions that its author replaced.
+type StagedVersion = api.StagedVersion
+
 // Operation writes, deletes or patches one key.
 type Operation = api.Operation
 

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ const (
 	maxIdleConnections    = 256
 	transferBufferBytes   = 64 << 10
 	// maxErrorBodyBytes has room for the versions of a batch that is saved despite the error.
-	maxErrorBodyBytes = 64<<10 + 64*dagkv.MaxBatchOperations
+	maxErrorBodyBytes = 64<<10 + max(64*dagkv.MaxBatchOperations, 2<<10*protocol.MaxSkippedLines)
 )
 
 // Error is an error response of the API. Any other error of a write leaves its outcome unknown, as does one that is dagkv.ErrOutcomeUnknown.
@@ -152,6 +153,9 @@ func WithTimeout(timeout time.Duration) Option { return withParameter("timeout",
 // WithOverwrite sets dagkv.Operation.Overwrite for each line of Import.
 func WithOverwrite() Option { return withParameter("overwrite", "true") }
 
+// WithSkipRefused makes Import continue after a line that the state of its key refuses. It then fails at the end, and Error.Skipped has such lines.
+func WithSkipRefused() Option { return withParameter("skip_refused", "true") }
+
 func withParameter(name, value string) Option {
 	return func(query url.Values) {
 		if value != "" {
@@ -176,9 +180,10 @@ type call struct {
 
 // send returns the response whatever its status.
 func (c *Client) send(ctx context.Context, call call) (*http.Response, error) {
-	query := call.query
-	if query == nil {
-		query = url.Values{}
+	// Each iteration of a sequence sends the same call, so its query and its header must not change.
+	query := url.Values{}
+	for name, values := range call.query {
+		query[name] = slices.Clip(values)
 	}
 	for _, option := range call.options {
 		option(query)
@@ -199,7 +204,7 @@ func (c *Client) send(ctx context.Context, call call) (*http.Response, error) {
 		return nil, err
 	}
 	if call.header != nil {
-		request.Header = call.header
+		request.Header = call.header.Clone()
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	if c.directoryID != "" {

@@ -22,7 +22,8 @@ That is late by at most one round trip, for which a canceled call also waits. A 
 
 **Imports** cannot repeat their input. With the position alone, any old edit that replicates would stop them, so they also compare times, without a grace period. Dating each block at the start of the import was wrong: `revert --since` missed the rows of a pipe that had been opened earlier.
 The node cannot tell a late sender from a delayed body, so the client now adds the ticket's age to the stream. An import without a ticket is dated at its commits, as before.
-A newer write from a clock that is behind by more than the import's age is therefore not protected from it.
+A version that merges after the ticket and is dated before it may be an old edit or a newer write from a slow clock, so the import keeps it as a conflict.
+A row that is skipped as unchanged writes nothing, so the store [records its key in memory](bugs/skipped-row-loses-to-older-ticket.md).
 
 **A revert** would undo what its author writes after the abandonment. It has the ticket of an import, and skips those keys.
 

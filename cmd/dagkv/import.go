@@ -32,7 +32,8 @@ func newImportCommand() *cobra.Command {
   {"key": "photos/1", "value_base64": "/9j/4A=="}
   {"key": "orders/2", "delete": true}
 
-An error names its line, and every line before that one is saved.
+A line that would hide an edit is reported and skipped, and the command fails once it has saved
+the others. Any other error names its line, and ends the import there.
 With --format car, FILE is the output of "dagkv export --format car".
 
 Other formats are checked whole before anything is saved, and no number or text is changed.
@@ -69,6 +70,7 @@ Other formats are checked whole before anything is saved, and no number or text 
 			load = request.importConverted
 		}
 		importedCount, err := load(ctx, session)
+		printSkippedLines(err)
 		if isOutcomeUnknown(err) {
 			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated unless it adds to counters", err, unit)
 		}
@@ -77,6 +79,19 @@ Other formats are checked whole before anything is saved, and no number or text 
 		}
 		return session.output.printResult(protocol.ImportResponse{Imported: importedCount}, "imported %d %s", importedCount, unit)
 	})
+}
+
+func printSkippedLines(err error) {
+	failure, ok := errors.AsType[*protocol.Error](err)
+	if !ok {
+		return
+	}
+	for _, skipped := range failure.Skipped {
+		printWarning("skipped line %d: %s", skipped.Line, skipped.Message)
+	}
+	if count := failure.SkippedCount - len(failure.Skipped); count > 0 {
+		printWarning("%d further operations were skipped", count)
+	}
 }
 
 func (r *importRequest) importHistory(ctx context.Context, session *session) (importedCount int, err error) {
@@ -120,10 +135,11 @@ func (r *importRequest) importLines(ctx context.Context, session *session) (impo
 }
 
 func (r *importRequest) sendLines(ctx context.Context, session *session, lines io.Reader) (int, error) {
+	options := []client.Option{client.WithSkipRefused()}
 	if r.overwrites {
-		return session.Import(ctx, lines, r.batchSize, client.WithOverwrite())
+		options = append(options, client.WithOverwrite())
 	}
-	return session.Import(ctx, lines, r.batchSize)
+	return session.Import(ctx, lines, r.batchSize, options...)
 }
 
 func convertFile(ctx context.Context, path string, options importfile.Options) (spool *importfile.Spool, err error) {
@@ -162,7 +178,7 @@ func (r *importRequest) importConverted(ctx context.Context, session *session) (
 	bar := newProgressBar("importing", lines.Size(), true)
 	defer clearProgressBar(bar)
 	importedCount, err := r.sendLines(ctx, session, io.TeeReader(lines, &progressWriter{bar: bar}))
-	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && r.options.GetPositionUnit() != "line" {
+	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line+failure.SkippedCount > 0 && r.options.GetPositionUnit() != "line" {
 		err = fmt.Errorf("%w; each %s counts as one line", err, r.options.GetPositionUnit())
 	}
 	return importedCount, err

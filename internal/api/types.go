@@ -60,6 +60,14 @@ type Record struct {
 	ConflictCount int
 	// Ranks has the ranks of a document's members, as Operation.Ranks takes them. Only scans set it.
 	Ranks map[string]uint32
+	// Staged is set only by StagedWrites.
+	Staged *StagedVersion
+}
+
+// StagedVersion is the version of a write that waits for a missing block, with the versions that its author replaced.
+type StagedVersion struct {
+	Version    Version
+	Supersedes []Version
 }
 
 // KeyVersion is one live version of a key.
@@ -111,6 +119,9 @@ type Operation struct {
 	IfPresent bool
 	// Overwrite makes Import write a value or a delete even if the key already has that value, or has been patched.
 	Overwrite bool
+	// Staged, from Record.Staged, makes Import replay a value or a delete: it fails with ErrConditionFailed if the key has a later version,
+	// and an earlier one that the write did not supersede stays a conflict. Overwrite overrides it.
+	Staged *StagedVersion
 }
 
 // WriteResult identifies a write that is on stable storage.

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	importQueueLength = 2
 	// maxUnsavedOperations exceeds what Node.Import has taken and not saved: two groups of blocks, and one batch.
 	maxUnsavedOperations = 4 * dagkv.MaxBatchOperations
+	// maxSkipMessageLength is in characters.
+	maxSkipMessageLength = 320
 )
 
 func (s *Server) handleImport(x *exchange) error {
@@ -30,6 +34,10 @@ func (s *Server) handleImport(x *exchange) error {
 		return err
 	}
 	overwrites, err := x.parseBoolean("overwrite")
+	if err != nil {
+		return err
+	}
+	skipsRefused, err := x.parseBoolean("skip_refused")
 	if err != nil {
 		return err
 	}
@@ -64,14 +72,30 @@ func (s *Server) handleImport(x *exchange) error {
 	go parser.run()
 	// The parser may be blocked on the body, which must not be read after the handler returns.
 	x.afterError = parser.wait
-	savedCount, err := x.node.Import(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize)
-	if err != nil {
-		line := parser.findFirstUnsavedLine(savedCount)
-		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", line, err, savedCount)
-		failure.Line, failure.Imported = line, &savedCount
-		return failure
+	var reportSkip func(int, error)
+	if skipsRefused {
+		reportSkip = parser.recordSkip
 	}
-	return x.writeJSON(protocol.ImportResponse{Imported: savedCount})
+	count, err := x.node.ImportWithSkips(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize, reportSkip)
+	if err != nil || parser.skippedCount > 0 {
+		return parser.describeFailure(count, err)
+	}
+	return x.writeJSON(protocol.ImportResponse{Imported: count})
+}
+
+// describeFailure takes the results of an import that has stopped with err, or has skipped lines.
+func (p *importParser) describeFailure(count int, err error) *protocol.Error {
+	savedCount := count - p.skippedCount
+	var failure *protocol.Error
+	if err != nil {
+		line := p.findFirstUnsavedLine(count)
+		failure = protocol.Errorf(err, "line %d: %s (%d operations were saved)", line, err, savedCount)
+		failure.Line = line
+	} else {
+		failure = protocol.Errorf(dagkv.ErrConditionFailed, "the import skipped %d of %d operations, and saved all others", p.skippedCount, count)
+	}
+	failure.Imported, failure.SkippedCount, failure.Skipped = &savedCount, p.skippedCount, p.skipped
+	return failure
 }
 
 // newImportContext is a commit context that outlives an eviction, which cancels the request's context. The input before it must still be saved.
@@ -111,9 +135,23 @@ type importParser struct {
 	// The consumer owns these. takenLines is a ring buffer with the lines of the last operations, and of the error, that it took.
 	takenLines []int
 	takenCount int
+	// takenMutex lets recordSkip read those two.
+	takenMutex   sync.Mutex
+	skipped      []protocol.SkippedLine
+	skippedCount int
+}
+
+func (p *importParser) recordSkip(index int, err error) {
+	p.takenMutex.Lock()
+	defer p.takenMutex.Unlock()
+	if p.skippedCount++; len(p.skipped) < protocol.MaxSkippedLines {
+		p.skipped = append(p.skipped, protocol.SkippedLine{Line: p.findFirstUnsavedLine(index), Message: fmt.Sprintf("%.*s", maxSkipMessageLength, err)})
+	}
 }
 
 func (p *importParser) recordTakenLine(line int) {
+	p.takenMutex.Lock()
+	defer p.takenMutex.Unlock()
 	if p.takenCount < maxUnsavedOperations {
 		p.takenLines = append(p.takenLines, line)
 	} else {

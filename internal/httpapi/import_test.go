@@ -122,3 +122,14 @@ func TestImportRefusesRecordsWhoseDataIsElsewhere(t *testing.T) {
 		expectSubstrings("not a dagkv history")
 	expectEqual(t, api.expectStatus(200, "GET /v1/kv", "").body, "")
 }
+
+func TestImportReportsTheLinesThatItSkips(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	api.expectStatus(200, "PATCH /v1/documents/patched", `{"status":"done"}`)
+	api.expectStatus(200, "PUT /v1/kv/text", "no document")
+	lines := "\n" + `{"key":"patched","delete":true}` + "\n" + buildLines(5000) + `{"key":"text","patch":{"a":1}}` + "\n" + `{"key":"last","value":"1"}` + "\n"
+	api.expectStatus(412, "POST /v1/import", lines).expectSubstrings(`"line":2,"imported":0`)
+	api.expectStatus(412, "POST /v1/import?skip_refused=true", lines).expectSubstrings(`"imported":5001,"skipped_count":2`, `{"line":2,`, `{"line":5003,`)
+	api.expectStatus(200, "GET /v1/kv/last", "")
+	api.expectStatus(400, "POST /v1/import?skip_refused=true", lines+"{\n").expectSubstrings(`"line":5005,"imported":5001,"skipped_count":2`)
+}

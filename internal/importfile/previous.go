@@ -14,10 +14,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/document"
 )
 
 // CompareWithPrevious returns the operations of s that write only what has changed since previous, an earlier version of the file.
-// An unchanged operation is omitted, and a changed document gets its former value as Operation.Previous. The caller must remove the result.
+// An unchanged operation is omitted, and a changed document gets its former value as Operation.Previous,
+// which is empty for a new one. The caller must remove the result.
 func (s *Spool) CompareWithPrevious(ctx context.Context, previous *Spool) (*Spool, error) {
 	if err := previous.keys.buildPages(); err != nil {
 		return nil, err
@@ -55,9 +57,13 @@ func (s *Spool) addChange(line []byte, position int, previous *Spool) error {
 		return nil
 	case operation.Previous == nil && isDocument(operation.Value) && isDocument(former.Value):
 		operation.Previous = former.Value
+	case operation.Previous == nil && isDocument(operation.Value) && formerLine == nil && !hasStampsName(operation.Value):
+		operation.Previous = []byte("{}") // Somebody may have patched the key all the same.
 	}
 	return s.add(record{operation: operation, position: position})
 }
+
+func hasStampsName(value []byte) bool { return bytes.Contains(value, []byte(document.StampsName)) }
 
 func isDocument(value jsontext.Value) bool { return value.Kind() == '{' && value.IsValid() }
 

@@ -34,7 +34,7 @@ func TestComparisonKeepsOnlyChanges(t *testing.T) {
 		{"key":"gone","delete":true} {"key":"deleted","value":{}} {"key":"revived","delete":true} {"key":"broken","value":"{"} {"key":"omitted","value":{}}`,
 		`{"key":"same","value":"text"} {"key":"text","value":"2"} {"key":"document","value":{"a":2}} {"key":"new","value":{}}
 		{"key":"gone","delete":true} {"key":"deleted","delete":true} {"key":"revived","value":{}} {"key":"broken","value":{}}`)
-	if expected := []string{"text=2", `document={"a":2} was {"a":1}`, "new={}", "deleted deleted", "revived={}", "broken={}"}; !slices.Equal(operations, expected) {
+	if expected := []string{"text=2", `document={"a":2} was {"a":1}`, "new={} was {}", "deleted deleted", "revived={}", "broken={}"}; !slices.Equal(operations, expected) {
 		t.Errorf("got %q, expected %q", operations, expected)
 	}
 	checkRefusals(t, Options{Format: FormatJSONLines, NeedsUniqueKeys: true}, map[string]string{`{"key":"a","value":"1"} {"key":"a","value":"2"}`: "record 1 has the same key"})

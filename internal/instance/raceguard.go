@@ -18,7 +18,7 @@ type Ticket = remotecall.Ticket
 // IssueTicket implements dagkv.Node.IssueTicket.
 func (g *Gate) IssueTicket() Ticket {
 	run := g.GetRun()
-	return Ticket{RunID: run.ID, Position: run.Store.View().End, Time: time.Now()}
+	return Ticket{RunID: run.ID + run.Store.CountConfirmations(), Position: run.Store.View().End, Time: time.Now()}
 }
 
 // NewRaceGuard returns nil for a caller in this process.
@@ -27,13 +27,19 @@ func (g *Gate) NewRaceGuard(ctx context.Context) *store.RaceGuard {
 	if !isRemote {
 		return nil
 	}
-	if start.RunID != g.GetRun().ID {
-		start.Position = 0 // Any version may have merged after a ticket of another node, or from before a restart or a rebuild.
+	run := g.GetRun()
+	confirmationCount := start.RunID - run.ID
+	isOfRun := confirmationCount <= run.Store.CountConfirmations()
+	if !isOfRun {
+		start.Position, confirmationCount = 0, 0 // Any version may have merged after a ticket of another node, or from before a restart or a rebuild.
 	}
-	if !start.HasGracePeriod {
-		return store.NewRaceGuard(start.Position, store.EarliestVersionTime)
+	protectedFrom := store.EarliestVersionTime
+	if start.HasGracePeriod {
+		protectedFrom = limitToPresent(start.Time).Add(start.GracePeriod)
 	}
-	return store.NewRaceGuard(start.Position, limitToPresent(start.Time).Add(start.GracePeriod))
+	guard := store.NewRaceGuard(start.Position, protectedFrom)
+	guard.ConfirmationCount, guard.KeepsBackdated = confirmationCount, isOfRun && start.HasGracePeriod && start.GracePeriod == 0
+	return guard
 }
 
 // GetWriteTime dates a remote write at the last time at which its caller is known to have waited for it,

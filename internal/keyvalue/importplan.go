@@ -1,10 +1,8 @@
 package keyvalue
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -13,12 +11,10 @@ import (
 
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/document"
-	"github.com/norvane/dagkv/internal/memorylimit"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// importedBlocks has the blocks of one import that have only puts and deletes. A later row may replace their values unread.
+// importedBlocks has the blocks of one import whose values contain no patch of another call. A later row may replace those unread.
 type importedBlocks struct {
 	sequences map[block.Writer]*roaring64.Bitmap
 	// pending are the writes of the commit in progress that are not in sequences. The store gives them their dots in order.
@@ -41,16 +37,24 @@ func (b *importedBlocks) addPending() {
 // hasAllValues reports whether each version of live is a tombstone or is from these blocks.
 func (b *importedBlocks) hasAllValues(live []store.Entry) bool {
 	b.addPending()
-	return !slices.ContainsFunc(live, func(entry store.Entry) bool {
-		sequences := b.sequences[entry.Dot.Writer]
-		return !entry.Deleted && (sequences == nil || !sequences.Contains(entry.Dot.Sequence))
-	})
+	return !slices.ContainsFunc(live, func(entry store.Entry) bool { return !entry.Deleted && !b.hasVersion(entry) })
+}
+
+func (b *importedBlocks) hasVersion(entry store.Entry) bool {
+	sequences := b.sequences[entry.Dot.Writer]
+	return sequences != nil && sequences.Contains(entry.Dot.Sequence)
+}
+
+// skippedRow is a row that the state of its key refuses.
+type skippedRow struct {
+	index int
+	err   error
 }
 
 // importPlan has the blocks for the first rowCount rows of a group.
 type importPlan struct {
-	// putWrites are those of writes that have no patch.
-	writes, putWrites []*store.Write
+	// ownWrites are those of writes that belong in importedBlocks.
+	writes, ownWrites []*store.Write
 	// firstRows has the index of the first row of each write.
 	firstRows []int
 	rowCount  int
@@ -58,7 +62,9 @@ type importPlan struct {
 	keys []string
 	// failure is the error of the next row, if that is why the plan ends.
 	failure error
-	patcher patcher
+	// skippedRows has the errors of earlier rows, if the import continues after them.
+	skippedRows []skippedRow
+	patcher     patcher
 }
 
 // listKeys returns a key for each version that rows may get.
@@ -75,12 +81,20 @@ type importPlanner struct {
 	importer *importer
 	// isPatched has the keys that the plan writes, if it reads keys. It says which of them have a patch.
 	isPatched map[string]bool
+	// patchesForeignEdits says that the last prepared patch builds on one of another call.
+	patchesForeignEdits bool
 
 	// The remaining fields describe the last block. indexes finds its operations by key.
 	operations           []store.Operation
 	indexes              map[string]int
 	firstRow, blockBytes int
-	hasPatch             bool
+	// hasForeignEdits says that a patch builds on one of another call.
+	hasPatch, hasForeignEdits bool
+}
+
+// needsVersions reports whether row cannot be written without a read of its key.
+func needsVersions(row *api.Operation) bool {
+	return isPatch(row) || row.Staged != nil && !row.Overwrite
 }
 
 // planRows plans a prefix of rows. Unless readsKeys, it expects keys without a value, and ends at the first patch.
@@ -89,7 +103,7 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 	p.patcher = patcher{table: im.table, startTime: startTime}
 	if readsKeys {
 		p.isPatched = make(map[string]bool)
-	} else if slices.ContainsFunc(rows, func(row api.Operation) bool { return isPatch(&row) }) {
+	} else if slices.ContainsFunc(rows, func(row api.Operation) bool { return needsVersions(&row) }) {
 		return &p.importPlan
 	}
 	hasAllValues := im.ownBlocks.hasAllValues
@@ -107,11 +121,14 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 		if readsKeys {
 			// A patch reads its key, and a later row must see that patch, so either waits for the commit of the other.
 			isPatched, isWritten := p.isPatched[row.Key]
-			if isPatched || isWritten && isPatch(row) || patchedBytes > api.MaxBatchBytes {
+			if isPatched || isWritten && needsVersions(row) || patchedBytes > api.MaxBatchBytes {
 				break
 			}
 			isSkipped, err := p.prepareRow(ctx, &operation, row, isWritten)
-			if p.failure = err; err != nil {
+			if im.reportSkippedRow != nil && isRowError(err) {
+				p.skippedRows = append(p.skippedRows, skippedRow{p.rowCount, err})
+				continue
+			} else if p.failure = err; err != nil {
 				break
 			} else if isSkipped {
 				continue
@@ -124,6 +141,11 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 	}
 	p.endBlock()
 	return &p.importPlan
+}
+
+// isRowError reports whether err, from prepareRow, concerns only that row.
+func isRowError(err error) bool {
+	return errors.Is(err, api.ErrConditionFailed) || errors.Is(err, api.ErrInvalid) || errors.Is(err, api.ErrTooLarge)
 }
 
 func (p *importPlanner) addOperation(row *api.Operation, operation store.Operation) {
@@ -140,89 +162,21 @@ func (p *importPlanner) addOperation(row *api.Operation, operation store.Operati
 		// The condition of the first row is about the versions that the block supersedes.
 		p.operations[index].Value, p.operations[index].Deleted = operation.Value, operation.Deleted
 		if row.Overwrite {
-			p.operations[index].Condition = nil
+			p.operations[index].Condition, p.operations[index].Kept = nil, nil
 		}
 	}
 	p.blockBytes, p.hasPatch = p.blockBytes+size, p.hasPatch || isPatch(row)
+	p.hasForeignEdits = p.hasForeignEdits || isPatch(row) && p.patchesForeignEdits
 }
 
 func (p *importPlanner) endBlock() {
 	if len(p.operations) > 0 {
 		write := p.importer.table.MakeWrite(nil, p.patcher.startTime)
 		write.Operations, write.AllowsRepeats = p.operations, !p.hasPatch
-		if p.writes, p.firstRows = append(p.writes, write), append(p.firstRows, p.firstRow); !p.hasPatch {
-			p.putWrites = append(p.putWrites, write)
+		if p.writes, p.firstRows = append(p.writes, write), append(p.firstRows, p.firstRow); !p.hasForeignEdits {
+			p.ownWrites = append(p.ownWrites, write)
 		}
 	}
-	p.operations, p.firstRow, p.blockBytes, p.hasPatch = nil, p.rowCount, 0, false
+	p.operations, p.firstRow, p.blockBytes, p.hasPatch, p.hasForeignEdits = nil, p.rowCount, 0, false, false
 	clear(p.indexes)
-}
-
-// prepareRow completes operation from the live versions of its key. isWritten says that an earlier row of the plan replaces those.
-func (p *importPlanner) prepareRow(ctx context.Context, operation *store.Operation, row *api.Operation, isWritten bool) (isSkipped bool, err error) {
-	if isPatch(row) {
-		if patch, err := parsePatch(row); err != nil || !patch.HasDifference() {
-			return err == nil, err
-		}
-		hasEdits, err := p.patcher.buildOperation(ctx, operation, row)
-		return !hasEdits && row.Previous != nil, err
-	}
-	if row.Overwrite || isWritten {
-		return false, nil
-	}
-	table := p.importer.table
-	err = table.UseDocuments(ctx, func() error {
-		return table.ReadVersions(operation.Key, func(live []store.Entry) (err error) {
-			if p.importer.ownBlocks.hasAllValues(live) {
-				return nil
-			}
-			// The store repeats an operation that supersedes very many versions, and checks its condition again.
-			hasHeld := false
-			operation.Condition = func(current []store.Entry) bool {
-				hasHeld = hasHeld || HaveSameVersions(current, live)
-				return hasHeld
-			}
-			isSkipped, err = table.checkImportedRow(row, live)
-			return err
-		})
-	})
-	if errors.Is(err, api.ErrNotFound) {
-		return false, nil
-	}
-	return isSkipped, err
-}
-
-// checkImportedRow reports whether a put has nothing new, and refuses any other put or delete that would supersede a patch.
-func (t *Table) checkImportedRow(row *api.Operation, live []store.Entry) (isUnchanged bool, err error) {
-	var parsed document.Document
-	isPatched := false
-	for i, entry := range live {
-		if entry.Deleted {
-			continue
-		}
-		content, err := t.Store.ReadContent([]byte(row.Key), entry)
-		if err != nil {
-			return false, err
-		}
-		memorylimit.PaceAllocation(len(content.Value))
-		isStamped := ParseStamped(&parsed, content.Value)
-		isPatched = isPatched || isStamped && parsed.HasEditsToKeep()
-		switch {
-		case i > 0 || row.Delete:
-		case !isStamped && bytes.Equal(content.Value, row.Value):
-			return true, nil
-		case isStamped:
-			if _, err := t.readDocument(&parsed, row.Key, live); err != nil || parsed.IsUnchangedBy(row.Value) {
-				return err == nil, err
-			}
-		}
-	}
-	if row.Delete && live[0].Deleted && isPatched {
-		return true, nil
-	}
-	if isPatched {
-		return false, fmt.Errorf("%w: key %.64q has been patched, and this row would hide those edits; "+
-			"import it with its previous value (--previous), or replace the key (--overwrite)", api.ErrConditionFailed, row.Key)
-	}
-	return false, nil
 }

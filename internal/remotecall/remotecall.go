@@ -13,7 +13,7 @@ const DefaultGracePeriod = time.Second
 
 // Ticket is a point in one node's merge order and clock. A call that carries it started after that point.
 type Ticket struct {
-	// RunID identifies the open store to which Position refers.
+	// RunID is the sum of the random ID of the open store to which Position refers, and of its count of confirmations.
 	RunID    uint64
 	Position uint64
 	Time     time.Time

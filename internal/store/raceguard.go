@@ -19,6 +19,12 @@ var ErrNewerVersion = errors.New("another write changed the key while this reque
 // RaceGuard keeps the unconditional operations of one request from superseding a version that was written after the request began.
 // The client may have abandoned the request, and written that version itself. The commit lock guards its use by a Write.
 type RaceGuard struct {
+	// ConfirmationCount is Store.CountConfirmations at the start.
+	ConfirmationCount uint64
+	// KeepsBackdated says that a put or a delete does not supersede a version that merges after the start and is dated before it,
+	// since a slow clock may have dated that. It stays a conflict, as if it had replicated after the request.
+	KeepsBackdated bool
+
 	// startPosition excludes the versions that were visible at the start, even if a wrong clock has dated them later.
 	startPosition uint64
 	// protectedFrom excludes older versions that merely replicate during the request.
@@ -40,9 +46,9 @@ func (g *RaceGuard) IsProtectedTime(timeMillis uint64) bool {
 	return g != nil && int64(timeMillis) >= g.protectedFrom.UnixMilli()
 }
 
-// IsProtected reports whether a write at a log position, dated timeMillis, is newer than the request. g may be nil.
+// IsProtected reports whether a write at a log position, dated timeMillis, may be newer than the request. g may be nil.
 func (g *RaceGuard) IsProtected(position, timeMillis uint64) bool {
-	return g.IsProtectedTime(timeMillis) && position >= g.startPosition
+	return g != nil && position >= g.startPosition && (g.KeepsBackdated || g.IsProtectedTime(timeMillis))
 }
 
 // Covers reports whether g protects every version that other does.
@@ -50,18 +56,27 @@ func (g *RaceGuard) Covers(other *RaceGuard) bool {
 	return g.startPosition <= other.startPosition && g.protectedFrom.UnixMilli() <= other.protectedFrom.UnixMilli()
 }
 
-// checkVersions fails if operation would supersede a protected version among live. g may be nil.
-func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, limiter *versionLimiter) error {
+// checkVersions fails if operation would supersede a protected version among live, or adds that to operation.Kept. g may be nil.
+func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, writes *writeQueue) error {
 	if g == nil || operation.Condition != nil && !g.IsProtectedTime(operation.ReplacedTime) {
 		return nil
 	}
 	for _, entry := range live {
-		if g.IsProtected(entry.Position, entry.Version.Time) && !g.isOwnBlock(entry.Dot) && !time.Now().Before(g.protectedFrom) &&
-			g.IsProtectedTime(limiter.getStartMillis(operation.Key, entry.Version)) {
+		if !g.IsProtected(entry.Position, entry.Version.Time) || g.isOwnBlock(entry.Dot) {
+			continue
+		}
+		if g.IsProtectedTime(entry.Version.Time) && !time.Now().Before(g.protectedFrom) &&
+			g.IsProtectedTime(writes.limiter.getStartMillis(operation.Key, entry.Version)) {
 			return fmt.Errorf("%w: key %.64q has the newer version %s", ErrNewerVersion, operation.Key, entry.Version)
 		}
+		if g.KeepsBackdated && operation.ReplacedTime == math.MaxInt64 {
+			operation.Kept = append(operation.Kept, entry.Version)
+		}
 	}
-	return nil
+	if len(live) == 0 {
+		return nil
+	}
+	return writes.confirmations.checkKey(operation.Key, g)
 }
 
 func (g *RaceGuard) isOwnBlock(dot block.Dot) bool {

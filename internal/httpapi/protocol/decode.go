@@ -96,6 +96,9 @@ func describeSyntaxError(err error) string {
 func (o *object) buildOperation() (dagkv.Operation, error) {
 	// The record of a tombstone, as a watch or a staged export has it, is a delete.
 	o.operation.Delete = o.operation.Delete || o.record.Deleted && o.record.Version != "" && len(o.operation.Value) == 0
+	if o.operation.Staged != nil {
+		o.operation.Staged.Version = o.record.Version
+	}
 	switch {
 	case o.foreignFormat != nil || o.valueError != nil:
 		return o.operation, cmp.Or(o.foreignFormat, o.valueError)
@@ -109,6 +112,8 @@ func (o *object) buildOperation() (dagkv.Operation, error) {
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and a "patch" or "add"`, o.operation.Key)
 	case o.operation.Patch != nil && o.misspelledRanks != "":
 		return o.operation, Errorf(dagkv.ErrInvalid, `the patch of key %.80q has the unknown field %.80q; write "ranks"`, o.operation.Key, o.misspelledRanks)
+	case o.operation.Staged != nil && o.record.Version == "":
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has "staged_supersedes" without "version"`, o.operation.Key)
 	case o.operation.Delete:
 		o.operation.Value = nil
 	case !o.hasValue && o.operation.Patch == nil && len(o.operation.Add) == 0:
@@ -191,6 +196,10 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 			return fmt.Errorf("must be a non-empty array of strings, of at most %d bytes", maxVersionListBytes)
 		}
 		o.operation.IfVersions = versions
+	case "staged_supersedes":
+		if o.operation.Staged = new(dagkv.StagedVersion); json.Unmarshal(value, &o.operation.Staged.Supersedes) != nil {
+			return errors.New("must be an array of strings")
+		}
 	case "if_no_versions":
 		return decodeBoolean(value, &o.operation.IfNoVersions)
 	case "if_absent":

@@ -37,7 +37,14 @@ func StreamRecord(buffer []byte, record dagkv.Record, flush FlushFunc) []byte {
 	if record.ConflictCount > 0 {
 		buffer = strconv.AppendInt(append(buffer, `,"conflicts":`...), int64(record.ConflictCount), 10)
 	}
-	return append(buffer, '}')
+	return append(appendStagedSupersedes(buffer, record.Staged), '}')
+}
+
+func appendStagedSupersedes(buffer []byte, staged *dagkv.StagedVersion) []byte {
+	if staged == nil {
+		return buffer
+	}
+	return appendStrings(append(buffer, `,"staged_supersedes":`...), staged.Supersedes)
 }
 
 // AppendEvent appends the JSON form of the record of event, with its cursor as a further field.
@@ -56,6 +63,9 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 		buffer = appendValue(buffer, operation.Value, KeepBuffer)
 	}
 	buffer = appendDocumentFields(buffer, operation)
+	if operation.Staged != nil {
+		buffer = appendStagedSupersedes(appendString(append(buffer, `,"version":`...), operation.Staged.Version), operation.Staged)
+	}
 	if operation.IfVersion != "" {
 		buffer = appendString(append(buffer, `,"if_version":`...), operation.IfVersion)
 	}

@@ -64,11 +64,23 @@ type Error struct {
 	Line int `json:"line,omitzero"`
 	// Imported counts what a failed import saved.
 	Imported *int `json:"imported,omitzero"`
+	// SkippedCount counts the lines that an import with skip_refused has not saved, and Skipped has the first MaxSkippedLines.
+	SkippedCount int           `json:"skipped_count,omitzero"`
+	Skipped      []SkippedLine `json:"skipped,omitzero"`
 	// The remaining fields are the WriteResponse of a write that is saved locally, although the wait for a relay failed.
 	Version  dagkv.Version   `json:"version,omitzero"`
 	Block    dagkv.BlockID   `json:"block,omitzero"`
 	Position dagkv.Position  `json:"position,omitzero"`
 	Versions []dagkv.Version `json:"versions,omitzero"`
+}
+
+// MaxSkippedLines bounds Error.Skipped.
+const MaxSkippedLines = 1000
+
+// SkippedLine is a line of an import that the state of its key has refused.
+type SkippedLine struct {
+	Line    int    `json:"line"`
+	Message string `json:"message"`
 }
 
 // GetWrite returns the write that is saved despite e, or the zero value.
@@ -121,6 +133,7 @@ func ConvertError(err error) *Error {
 	converted := Errorf(err, "%s", err)
 	if detailed, ok := errors.AsType[*Error](err); ok {
 		converted.Line, converted.Imported = detailed.Line, detailed.Imported
+		converted.SkippedCount, converted.Skipped = detailed.SkippedCount, detailed.Skipped
 		converted.SetWrite(detailed.GetWrite())
 	}
 	return converted

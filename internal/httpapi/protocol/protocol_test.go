@@ -73,7 +73,7 @@ func removeWhitespace(text []byte) []byte {
 func TestEveryConditionIsEncoded(t *testing.T) {
 	samples := map[reflect.Kind]any{reflect.Bool: true, reflect.String: dagkv.Version("1"), reflect.Slice: []dagkv.Version{"1", "2"}}
 	for field := range reflect.TypeFor[dagkv.Operation]().Fields() {
-		if slices.Contains([]string{"Key", "Value", "Delete", "Patch", "Ranks", "Add", "Replace", "Previous", "Overwrite"}, field.Name) {
+		if slices.Contains([]string{"Key", "Value", "Delete", "Patch", "Ranks", "Add", "Replace", "Previous", "Overwrite", "Staged"}, field.Name) {
 			continue
 		}
 		operation := dagkv.Operation{Key: "a"}
@@ -95,6 +95,7 @@ func FuzzDecodeOperation(f *testing.F) {
 	f.Add([]byte(`{"key":"a","patch":{"b": [1.10], "\u0063":null},"ranks":{"b":1,"c":4294967295},"if_absent":true}`))
 	f.Add([]byte(`{"key":"a","patch":{"b":{}},"add":{"/c":-9223372036854775808},"replace":["/b"]}`))
 	f.Add([]byte(`{"key":"a","value":"{\"b\":2}","previous":"{\"b\":1}","ranks":{"b":1},"overwrite":true}`))
+	f.Add([]byte(`{"key":"a","deleted":true,"version":"2","staged_supersedes":["1"]}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		var decoder LineDecoder
 		_, _ = DecodeBatch(bytes.NewReader(line))

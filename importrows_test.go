@@ -1,0 +1,155 @@
+package dagkv_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/remotecall"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
+)
+
+func makePutRow(key, value string) dagkv.Operation {
+	return dagkv.Operation{Key: key, Value: []byte(value)}
+}
+
+// newTicketContext returns the context of a write with a new ticket of node. That of an import or a revert has a grace period of 0.
+func newTicketContext(t *testing.T, node *dagkv.Node, isStream bool) context.Context {
+	t.Helper()
+	return remotecall.WithStart(t.Context(), remotecall.Start{Ticket: node.IssueTicket(), IsFromClient: true, HasGracePeriod: isStream})
+}
+
+func importRows(ctx context.Context, node *dagkv.Node, rows ...dagkv.Operation) error {
+	_, err := node.Import(ctx, yieldOperations(rows, nil), 100)
+	return err
+}
+
+func requireLiveValues(t *testing.T, node *dagkv.Node, key string, expected ...string) {
+	t.Helper()
+	versions, err := node.Versions(t.Context(), key)
+	requireNoError(t, err)
+	var actual []string
+	for _, version := range versions {
+		actual = append(actual, string(version.Value))
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("key %q has the live values %q, expected %q", key, actual, expected)
+	}
+}
+
+func TestImportedValueUndoesOnlyThePatchesOfItsImport(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	const first = `{"status":"open","count":1}`
+	rows := []dagkv.Operation{makePutRow("order", first), {Key: "order", Patch: []byte(`{"status":"done"}`)}, {Key: "order", Add: map[string]int64{"/count": 2}}, makePutRow("order", first)}
+	for range 2 {
+		requireNoError(t, importRows(t.Context(), node, rows...))
+		requireLiveValues(t, node, "order", first)
+	}
+	patchDocument(t, node, "order", `{"note":"kept"}`, nil)
+	expectImport(t, node, dagkv.ErrConditionFailed, 3, 2, rows...)
+	expectDocument(t, node, "order", `{"status":"done","count":3,"note":"kept"}`, 1, 0)
+}
+
+func TestSkippedRowDefeatsAnOlderTicket(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	putValue(t, node, "price", "10")
+	putValue(t, node, "other", "1")
+	putContext, importContext := newTicketContext(t, node, false), newTicketContext(t, node, true)
+	requireNoError(t, importRows(newTicketContext(t, node, true), node, makePutRow("price", "10")))
+	if _, err := node.Put(putContext, "price", []byte("999")); !errors.Is(err, dagkv.ErrStaleTicket) {
+		t.Errorf("the older put returned %v, expected ErrStaleTicket", err)
+	}
+	if err := importRows(importContext, node, makePutRow("price", "10"), makePutRow("price", "999")); !errors.Is(err, dagkv.ErrStaleTicket) {
+		t.Errorf("the older import returned %v, expected ErrStaleTicket", err)
+	}
+	requireLiveValues(t, node, "price", "10")
+	_, err := node.Put(putContext, "other", []byte("2"))
+	requireNoError(t, err)
+	requireNoError(t, importRows(newTicketContext(t, node, true), node, makePutRow("price", "10"), makePutRow("price", "11")))
+	_, err = node.Put(newTicketContext(t, node, false), "price", []byte("12"))
+	requireNoError(t, err)
+}
+
+func TestDelayedImportAndRevertKeepALaterWriteOfASlowClock(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	putValue(t, node, "imported", "first")
+	conflicttest.ImportVersions(t, node, "reverted", uint64(time.Now().Add(-2*time.Hour).UnixMilli()), []byte("first"))
+	ctx := newTicketContext(t, node, true)
+	for _, key := range []string{"imported", "reverted"} {
+		conflicttest.ImportVersions(t, node, key, uint64(time.Now().Add(-time.Hour).UnixMilli()), []byte("later"))
+	}
+	requireNoError(t, importRows(ctx, node, makePutRow("imported", "abandoned")))
+	requireLiveValues(t, node, "imported", "abandoned", "later")
+	for _, err := range node.Revert(ctx, dagkv.RevertOptions{Author: "author-0", Since: time.Now().Add(-3 * time.Hour), Prefix: "reverted"}) {
+		requireNoError(t, err)
+	}
+	requireLiveValues(t, node, "reverted", "later", "first")
+}
+
+func TestReplayOfStagedWritesHidesNoOtherWrite(t *testing.T) {
+	relay, tablet := openEditingNodes(t, `{"status":"open"}`)
+	patchDocument(t, relay, "order", `{"status":"assigned"}`, nil)
+	putValue(t, relay, "deleted later", "open")
+	copyHistory(t, relay, tablet)
+	putValue(t, relay, "written earlier", "relay")
+	waitForLaterClock(t, relay, "written earlier")
+	var rows []dagkv.Operation
+	for _, key := range []string{"written later", "deleted later", "written earlier", "written earlier", "order"} {
+		row := makePutRow(key, fmt.Sprint("tablet ", len(rows)))
+		row.Staged = &dagkv.StagedVersion{}
+		if record, _ := tablet.GetRaw(t.Context(), key); record.Version != "" {
+			row.Staged.Supersedes = []dagkv.Version{record.Version}
+		}
+		row.Staged.Version = putValue(t, tablet, key, string(row.Value)).Version
+		rows = append(rows, row)
+	}
+	waitForLaterClock(t, tablet, "order")
+	putValue(t, relay, "written later", "relay")
+	_, err := relay.Delete(t.Context(), "deleted later")
+	requireNoError(t, err)
+
+	var skipped []int
+	count, err := relay.ImportWithSkips(t.Context(), yieldOperations(rows, nil), 100, func(index int, _ error) { skipped = append(skipped, index) })
+	if requireNoError(t, err); count != len(rows) || !slices.Equal(skipped, []int{0, 1}) {
+		t.Errorf("ImportWithSkips = %d and skipped the rows %v, expected %d and the first two", count, skipped, len(rows))
+	}
+	requireLiveValues(t, relay, "written later", "relay")
+	requireLiveValues(t, relay, "deleted later", "")
+	requireLiveValues(t, relay, "written earlier", "tablet 3", "relay")
+	requireLiveValues(t, relay, "order", "tablet 4")
+}
+
+func TestNewRowIsAPutUnlessItsKeyHasAValue(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	row := dagkv.Operation{Key: "order", Value: []byte(`{"status":"open","due":1}`), Previous: []byte("{}")}
+	expectImport(t, node, nil, 1, 1, row)
+	requireLiveValues(t, node, "order", string(row.Value))
+	patchDocument(t, node, "order", `{"status":"done"}`, map[string]uint32{"status": 1})
+	expectImport(t, node, nil, 1, 0, row)
+	row.Value = []byte(`{"status":"open","depot":"north"}`)
+	expectImport(t, node, nil, 1, 1, row)
+	expectDocument(t, node, "order", `{"status":"done","due":1,"depot":"north"}`, 1, 1)
+}
+
+func TestImportSavesTheCompleteBatchesOfAnIdleInput(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	before := node.Status().MergedBlocks
+	saved, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
+		for i := range 6 {
+			if i == 5 {
+				waitUntil(t, "two batches are saved", func() bool { return len(scanAll(t, node, dagkv.ScanOptions{})) == 4 })
+			}
+			if !yield(makePutRow(fmt.Sprint(i), "value"), nil) {
+				return
+			}
+		}
+	}, 2)
+	if blockCount := node.Status().MergedBlocks - before; err != nil || saved != 6 || blockCount != 3 {
+		t.Errorf("Import = %d, %v in %d blocks, expected 6 in 3", saved, err, blockCount)
+	}
+}
