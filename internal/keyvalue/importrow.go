@@ -25,11 +25,12 @@ func (p *importPlanner) prepareRow(ctx context.Context, operation *store.Operati
 		return false, nil
 	}
 	err = p.readRowVersions(ctx, operation, func(live []store.Entry) (err error) {
-		if row.Staged != nil {
+		switch {
+		case row.Staged != nil:
 			isSkipped, err = p.prepareStagedRow(operation, row, live)
-		} else if p.importer.ownBlocks.hasAllValues(live) {
+		case p.importer.ownBlocks.hasAllValues(live):
 			operation.Condition = p.importer.ownBlocks.hasAllValues
-		} else {
+		default:
 			isSkipped, err = p.checkImportedRow(row, live)
 		}
 		return err
