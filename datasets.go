@@ -114,13 +114,17 @@ func (n *Node) WatchDatasets(ctx context.Context) iter.Seq[[]DatasetAccess] {
 }
 
 // CreateDataset writes the first block of the dataset name on this relay, and returns its CID for the descriptor. The relay
-// holds the dataset once it has a descriptor that names it. For an existing dataset the call only returns that CID.
+// holds the dataset once it has a descriptor that names it. For an existing dataset the call only returns that CID, also if
+// only other devices store it. It fails with ErrNotReady on an empty relay that has reached no peer.
 func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
 	if err := statement.ValidateDatasetName(name); err != nil {
 		return "", fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if !n.isRelay() {
 		return "", fmt.Errorf("create the dataset %q: %w", name, ErrNotRelay)
+	}
+	if err := n.waitForFleetContact(); err != nil {
+		return "", err
 	}
 	if descriptor := n.statements.Set.GetDescriptor(name); descriptor != nil {
 		return BlockID(descriptor.Genesis), nil
@@ -131,7 +135,7 @@ func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
 		}
 		opened, isOpen := replica.(heldNode)
 		if !isOpen {
-			genesis, _, err = initStore(n.directory.GetPath(name), n.credentials.Name)
+			genesis, err = n.findOrCreateGenesis(name)
 		} else if genesis = opened.Status().Dataset; genesis == "" {
 			err = fmt.Errorf("%w: it has no block of the dataset %q yet", ErrNotReady, name)
 		}

@@ -81,6 +81,11 @@ func (a *Authority) GetDescriptor(name string) (statement.Descriptor, bool) {
 // SignDescriptor returns, as PEM, the descriptor of the dataset name, whose first block has the CID genesis.
 // That of the default dataset follows the grants with which the devices leave it, unless they may still write it.
 func (a *Authority) SignDescriptor(name, genesis string, relays []statement.Relay) ([]byte, error) {
+	return a.CorrectDescriptor(name, genesis, genesis, relays)
+}
+
+// CorrectDescriptor is SignDescriptor for a dataset whose current descriptor, if it has one, has signedGenesis in place of genesis.
+func (a *Authority) CorrectDescriptor(name, signedGenesis, genesis string, relays []statement.Relay) ([]byte, error) {
 	devices, err := a.fleet.ListActive()
 	if err != nil {
 		return nil, err
@@ -90,10 +95,11 @@ func (a *Authority) SignDescriptor(name, genesis string, relays []statement.Rela
 			return nil, err
 		}
 	}
-	descriptor, err := a.signed.MakeDescriptor(name, genesis, relays, time.Now())
+	descriptor, err := a.signed.MakeDescriptor(name, signedGenesis, relays, time.Now())
 	if err != nil {
 		return nil, err
 	}
+	descriptor.Descriptor.Genesis = genesis
 	var unsigned []statement.Statement
 	if name == statement.DefaultDataset && a.signed.GetDescriptor(name) == nil {
 		for _, device := range devices {

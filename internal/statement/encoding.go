@@ -25,7 +25,7 @@ const (
 // ErrInvalid reports data that is not a statement of this fleet.
 var ErrInvalid = errors.New("invalid statement")
 
-// SignFunc returns the signature of message: identity.Fleet.Sign, or identity.Credentials.SignAsDevice for a departure.
+// SignFunc returns the signature of message: identity.Fleet.Sign, or identity.Credentials.SignAsDevice for a departure or an inventory.
 type SignFunc func(message []byte) []byte
 
 // Sign returns unsigned with its Raw, or an error if its content is invalid.
@@ -59,6 +59,13 @@ func (s *Statement) encodeBody() []byte {
 		body = codec.AppendUints(body, uint64(len(d.FormerRelays)))
 		for _, relay := range d.FormerRelays {
 			body = codec.AppendUints(appendText(body, relay.Name), relay.LeavingSerial)
+		}
+		return body
+	}
+	if s.Key.Kind == KindInventory {
+		body = codec.AppendUints(body, uint64(len(s.Entries)))
+		for _, entry := range s.Entries {
+			body = appendText(appendText(body, entry.Dataset), entry.Genesis)
 		}
 		return body
 	}
@@ -127,6 +134,10 @@ func Parse(raw []byte) (*Statement, error) {
 			s.Entries = append(s.Entries, Entry{Dataset: string(reader.Bytes()), Access: Access(reader.Count(int(AccessWrite))), LeavingSerial: reader.Uint()})
 		}
 		s.Entries = foldReadEnds(s.Entries)
+	case KindInventory:
+		for range reader.Count(reader.Len()) {
+			s.Entries = append(s.Entries, Entry{Dataset: string(reader.Bytes()), Genesis: string(reader.Bytes())})
+		}
 	default:
 		reader.Failf("unknown kind %d", s.Key.Kind)
 	}
@@ -140,11 +151,11 @@ func Parse(raw []byte) (*Statement, error) {
 	return s, nil
 }
 
-// Verify checks that the CA of credentials has signed s, or that the device which a departure names has. An error wraps ErrInvalid.
+// Verify checks that the CA of credentials has signed s, or that the device which a departure or an inventory names has. An error wraps ErrInvalid.
 func (s *Statement) Verify(credentials *identity.Credentials) (err error) {
 	reader := codec.NewReader(s.Raw)
 	message := slices.Concat([]byte(signatureContext), reader.Bytes())
-	if s.Key.Kind != KindDeparture {
+	if s.Key.Kind != KindDeparture && s.Key.Kind != KindInventory {
 		err = credentials.VerifyAuthoritySignature(message, reader.Rest())
 	} else if signer, verifyError := credentials.VerifyDeviceSignature(message, reader.Rest()); verifyError != nil {
 		err = verifyError

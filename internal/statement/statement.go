@@ -1,7 +1,7 @@
 // Package statement defines the signed statements that say which devices hold and write which datasets, and
 // derives each device's rights from them. It does no I/O. docs/security.md describes the trust model.
 //
-// The fleet CA signs a Descriptor per dataset and a Grant per device. A device signs its own Departure.
+// The fleet CA signs a Descriptor per dataset and a Grant per device. A device signs its own departure and inventory.
 // Of the statements with one Key, that with the highest serial number is in force, so sets of them merge in any order.
 package statement
 
@@ -42,6 +42,9 @@ const (
 	KindDescriptor Kind = iota + 1
 	KindGrant
 	KindDeparture
+	// KindInventory lists the datasets that a device stores without a descriptor, as after a change of CA. It gives no rights.
+	// Release 2bb644c ignores its key, and so is never sent one.
+	KindInventory
 )
 
 // Key is the subject of a statement. Name is that of a dataset for a descriptor, and otherwise that of a device.
@@ -75,7 +78,7 @@ type Statement struct {
 	Serial uint64
 	// Descriptor is nil for the other kinds.
 	Descriptor *Descriptor
-	// Entries are a grant's datasets in priority order, or those that a departure reports as left.
+	// Entries are a grant's datasets in priority order, those that a departure reports as left, or those of an inventory.
 	Entries []Entry
 	// Raw is the signed binary form.
 	Raw []byte
@@ -100,7 +103,7 @@ type FormerRelay struct {
 	LeavingSerial uint64
 }
 
-// Entry is one dataset of a grant or a departure. With AccessNone it records that the device has had access.
+// Entry is one dataset of a grant, a departure or an inventory. With AccessNone it records that the device has had access.
 type Entry struct {
 	Dataset string
 	Access  Access
@@ -109,6 +112,8 @@ type Entry struct {
 	LeavingSerial uint64
 	// ReadEndSerial is the same for AccessRead, and needs AccessNone. The device may only ask whether a relay has its blocks.
 	ReadEndSerial uint64
+	// Genesis is the CID of the dataset's first block. Only an inventory has it, and that has no other field but Dataset.
+	Genesis string
 }
 
 // HasRelay reports whether name is one of d.Relays.
@@ -167,6 +172,9 @@ func (s *Statement) validate() error {
 	for _, entry := range s.Entries {
 		if entry.Dataset != AllDatasets {
 			err = errors.Join(err, ValidateDatasetName(entry.Dataset))
+		}
+		if _, parseError := block.ParseHash(entry.Genesis); parseError != nil && s.Key.Kind == KindInventory {
+			err = errors.Join(err, fmt.Errorf("genesis: %w", parseError))
 		}
 		if names[entry.Dataset] {
 			err = errors.Join(err, fmt.Errorf("dataset %.80q is listed twice", entry.Dataset))

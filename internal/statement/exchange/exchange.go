@@ -65,7 +65,7 @@ func (e *Exchange) Update(neighbours []string) {
 	case !e.isLeader:
 		return
 	case e.peer.IsRelay:
-		e.announceKeys(e.set.ListRelevantKeys(e.self.Name), false)
+		e.announceKeys(append(e.set.ListRelevantKeys(e.self.Name), statement.InventoryKey(e.self.Name)), false)
 	default:
 		e.announceKeys(e.set.ListRelevantKeys(e.peer.Name), false)
 	}
@@ -111,7 +111,7 @@ func (e *Exchange) Handle(m *Message) error {
 func (e *Exchange) handleVersion(listed version) {
 	key, own := listed.key, e.set.Get(listed.key)
 	isDescriptor := key.Kind == statement.KindDescriptor
-	if !isDescriptor && key.Kind != statement.KindGrant && key.Kind != statement.KindDeparture {
+	if key.Kind < statement.KindDescriptor || key.Kind > statement.KindInventory {
 		return
 	}
 	if !e.peer.IsRelay && !isDescriptor && !slices.Contains(e.watchedKeys, key) {
