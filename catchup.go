@@ -116,6 +116,8 @@ func (n *Node) WaitUntilDatasetCurrent(ctx context.Context) error {
 	failure := &api.NotCurrentError{Dataset: n.name, Cause: err}
 	switch status := n.Status(); {
 	case ctx.Err() == nil:
+	case status.Health.Code == HealthUploadOnly && n.statements.Set.GetRights(n.describeSelf(), n.name).IsLeaving():
+		failure.Reason = status.Health.Action
 	case !status.IsInSyncWithPeers():
 		failure.Reason = fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)
 	case status.StagedBlocks > 0:

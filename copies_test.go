@@ -2,6 +2,11 @@ package dagkv_test
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -96,4 +101,34 @@ func TestWaitUntilReadyOutlastsALateGrantOfTheDefaultDataset(t *testing.T) {
 	requireNoError(t, relay.AddStatement(grant))
 	requireNoError(t, tablet.AddStatementWithoutApplying(grant))
 	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
+}
+
+func TestLeavingDownloadsTheDeletionOfADamagedAttachment(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	relayNorth := fleet.createDataset("north", relay)
+	tablet, north := fleet.openGranted("tablet", "north", relay)
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+	const photoBytes = 300_000
+	putPhoto(t, north, "photo", makePhoto(1, photoBytes))
+	// The pinned file has a duplicate, which would repair it.
+	requireNoError(t, filepath.WalkDir(fleet.getDatasetDirectory("tablet", "north"), func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, fmt.Sprint("-", photoBytes)) {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		content[photoBytes/2] ^= 1
+		return os.WriteFile(path, content, 0o600)
+	}))
+	fleet.addGrant(tablet, "tablet")
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncFull))
+	waitUntil(t, "the tablet has found the damage", func() bool { return north.Status().DamagedAttachments > 0 })
+	waitForKey(t, relayNorth, "photo")
+	_, err := relayNorth.Delete(t.Context(), "photo")
+	requireNoError(t, err)
+	fleet.waitForErasure("tablet", "north")
+	if status := north.Status(); status.Health.Code != dagkv.HealthLeft || status.State == dagkv.StateReady {
+		t.Errorf("the erased dataset is %s with the health %+v, expected one that has left", status.State, status.Health)
+	}
 }

@@ -2,12 +2,16 @@ package dagkv_test
 
 import (
 	"errors"
+	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/authority"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -153,4 +157,56 @@ func TestReaderKeepsWritesThatTheRelaysHaveLostAfterItsGrantEnds(t *testing.T) {
 	waitForDatasets(t, tablet, "catalogue:read default:write")
 	fleet.addGrant(first, "tablet")
 	fleet.waitForErasure("tablet", "catalogue")
+}
+
+// The relay knows its departure from the start, as it does after a restore if a peer tells it before the hand-over ends.
+func TestRestoredRelayRepeatsTheHandOverOfADatasetThatItHasLeft(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	old := fleet.openReady("old", identity.RoleRelay)
+	successor := fleet.openReady("successor", identity.RoleRelay, old)
+	putValue(t, fleet.createDataset("north", old), "key", "value")
+	directory, saved := fleet.getDatasetDirectory("old", "north"), filepath.Join(t.TempDir(), "north")
+	requireNoError(t, errors.Join(old.Close(), os.CopyFS(saved, os.DirFS(directory))))
+	old = fleet.open("old", identity.RoleRelay, successor)
+	requireNoError(t, old.AddStatement(fleet.signDescriptor("north", old, successor)))
+	waitForDataset(t, successor, "north")
+	north := fleet.createDataset("north", successor)
+	hasLeft := func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthLeft }
+	waitForDevice(t, north, "old", "has left", hasLeft)
+	requireNoError(t, errors.Join(old.Close(), os.Rename(saved, directory)))
+
+	old = fleet.open("old", identity.RoleRelay, successor)
+	fleet.waitForErasure("old", "north")
+	requireNoError(t, old.Backup(t.Context(), io.Discard))
+	waitForDevice(t, north, "old", "has left again", hasLeft)
+}
+
+func TestReturningTabletAwaitsTheRelayThatItHasReadFrom(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	first := fleet.openReady("relay-1", identity.RoleRelay)
+	second := fleet.openReady("relay-2", identity.RoleRelay, first)
+	firstNorth := fleet.createDataset("north", first, second)
+	putValue(t, firstNorth, "key", "open")
+	waitForKey(t, waitForDataset(t, second, "north"), "key")
+	requireNoError(t, second.Close())
+	putValue(t, firstNorth, "key", "completed")
+	tablet, north := fleet.openGranted("tablet", "north", first)
+	requireValue(t, north, "key", "completed")
+	requireNoError(t, errors.Join(first.Close(), tablet.AddStatement(fleet.signGrants(authority.GrantRequest{Device: "tablet", Force: true}))))
+	fleet.waitForErasure("tablet", "north")
+
+	second = fleet.open("relay-2", identity.RoleRelay)
+	grant := fleet.signGrants(makeGrant("tablet", "north"))
+	requireNoError(t, errors.Join(second.AddStatement(grant), tablet.AddStatement(grant)))
+	north, err := tablet.Dataset("north")
+	requireNoError(t, err)
+	waitUntil(t, "the tablet is ready, or awaits a relay", func() bool {
+		status := north.Status()
+		return status.State == dagkv.StateReady || status.MergedBlocks > 0 && slices.Contains(status.AwaitedDevices, "relay-1")
+	})
+	_, err = north.Get(t.Context(), "key")
+	requireErrorIs(t, err, dagkv.ErrNotReady)
+	fleet.open("relay-1", identity.RoleRelay, second)
+	requireNoError(t, north.WaitUntilReady(newTestContext(t)))
+	requireValue(t, north, "key", "completed")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/nodestatus"
 	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -25,6 +26,10 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 	}
 	now := time.Now()
 	records := n.gate.GetRun().Replica.ListFleet(now)
+	// A tablet that has got its grant meanwhile is listed in its datasets, once it has connected for them.
+	records = slices.DeleteFunc(records, func(record readiness.Device) bool {
+		return record.Report.Health == readiness.HealthNoGrant && len(n.statements.Set.ListDatasets(statement.Device{Name: record.Name})) > 0
+	})
 	devices := make([]FleetDevice, len(records))
 	for i := range records {
 		record, report := &records[i], &records[i].Report
@@ -42,15 +47,37 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 		}
 		switch {
 		case record.Name == n.credentials.Name:
-			devices[i].Health = n.Status().Health.Code
+			devices[i].Health = n.deriveOwnFleetHealth()
 		case n.overlay.IsRevoked(record.Name):
 			devices[i].Health, devices[i].IsConnected = HealthRevoked, false
+		case report.Health == readiness.HealthNoGrant:
+			devices[i].Health, devices[i].LagBlocks = HealthNoGrant, 0
 		case n.statements.Set.IsExcluded(record.Name, n.name):
 			devices[i].Health, devices[i].IsConnected = HealthLeft, false
 		}
 		devices[i].Condition = DeriveCondition(devices[i], now)
 	}
 	return devices, nil
+}
+
+// deriveOwnFleetHealth returns the health of this relay's own row. The only relay of a dataset
+// that has no connected device, such as an ended one, is not offline while it has a peer in another.
+func (n *Node) deriveOwnFleetHealth() HealthCode {
+	code := n.Status().Health.Code
+	if code != HealthOffline && code != HealthReconnecting || len(n.listOtherRelays(n.gate.GetRun().Replica)) > 0 {
+		return code
+	}
+	for _, other := range n.listRunning() {
+		for range other.links.Range {
+			return HealthCurrent
+		}
+	}
+	return code
+}
+
+// recordUngrantedTablet is overlay.MeshConfig.RecordUngranted.
+func (n *Node) recordUngrantedTablet(name string) {
+	n.gate.GetRun().Replica.RecordUngrantedTablet(time.Now(), name)
 }
 
 // deriveDeviceHealth combines a device's own health code with what its relay has observed, by the ranks of DeriveHealth.

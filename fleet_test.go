@@ -106,3 +106,21 @@ func TestFleetViewKeepsLostWritesUntilAcknowledged(t *testing.T) {
 	requireNoError(t, tablet.AcknowledgeLoss())
 	waitForDevice(t, relay, "tablet", "is current", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthCurrent })
 }
+
+func TestFleetListsATabletWithoutAGrantUntilItHasOne(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	other := fleet.openReady("other", identity.RoleRelay, relay)
+	fleet.createDataset(dagkv.DefaultDataset, relay, other)
+	north := fleet.createDataset("north", relay)
+	fleet.open("tablet", identity.RoleTablet, relay)
+	waitForDevice(t, other, "tablet", "has no grant", func(device dagkv.FleetDevice) bool {
+		return device.Health == dagkv.HealthNoGrant && device.Condition == dagkv.ConditionBlocked
+	})
+	fleet.addGrant(relay, "tablet", "north")
+	waitForDevice(t, north, "tablet", "is current", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthCurrent })
+	devices, err := relay.Fleet()
+	if err != nil || len(devices) != 2 {
+		t.Fatalf("Fleet of the default dataset = %+v and %v, expected only the relays", devices, err)
+	}
+}

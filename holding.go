@@ -29,7 +29,9 @@ func (h heldNode) SetMode(mode dataset.Mode) {
 		return
 	}
 	h.isUnlisted = mode.IsUnlisted
-	mesh := h.overlay.AddMesh(overlay.MeshConfig{Dataset: h.name, StateDirectory: h.directories.network, IsUnlisted: mode.IsUnlisted, Serve: h.serveLink})
+	mesh := h.overlay.AddMesh(overlay.MeshConfig{
+		Dataset: h.name, StateDirectory: h.directories.network, IsUnlisted: mode.IsUnlisted, Serve: h.serveLink, RecordUngranted: h.recordUngrantedTablet,
+	})
 	h.mesh.Store(mesh)
 	if h.name == DefaultDataset {
 		h.overlay.StartAccepting()

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -25,6 +27,9 @@ const (
 	maxDepartedPeers  = 4096
 )
 
+// datasetCommands matches the commands in a Health that act on one dataset.
+var datasetCommands = regexp.MustCompile(`dagkv (acknowledge-loss|drop-staged|export( --staged)?|force-ready)`)
+
 // departedPeer is a peer at the end of its last connection. sharedCount is how many of this node's blocks it had.
 type departedPeer struct {
 	status      PeerStatus
@@ -34,6 +39,9 @@ type departedPeer struct {
 // Status describes the node. It answers in every state, and reads nothing from disk.
 func (n *Node) Status() Status {
 	run := n.gate.GetRun()
+	if errors.Is(context.Cause(run.Running), ErrUnknownDataset) {
+		return n.describeLeftDataset()
+	}
 	// In this order, a download that has ended shows its installation.
 	counters, sync := getCounters(run), run.Replica.Status(maxMissingDetails)
 	view := run.Store.View()
@@ -100,6 +108,10 @@ func (n *Node) Status() Status {
 	}
 	n.healthTimers.UpdateStatus(&status, sync.LacksRelayRoute, time.Now())
 	status.Health = DeriveHealth(status, time.Now())
+	if n.name != DefaultDataset {
+		flag := "$0 --dataset " + n.name
+		status.Health.Message, status.Health.Action = datasetCommands.ReplaceAllString(status.Health.Message, flag), datasetCommands.ReplaceAllString(status.Health.Action, flag)
+	}
 	switch rights := n.statements.Set.GetRights(n.describeSelf(), n.name); {
 	case status.Health.Severity != SeverityError && !rights.MayConnect():
 		status.Health.Action = "This device has no grant for the dataset, and keeps it since it may have the only copy of writes. " +
@@ -115,13 +127,31 @@ func (n *Node) Status() Status {
 	return status
 }
 
-// describeFailedOpen returns the status of a dataset whose store cannot be opened.
-func (n *Node) describeFailedOpen(err error) Status {
-	status := Status{
-		Name: n.credentials.Name, Role: string(n.credentials.Role), State: StateRecovering, SyncMode: n.GetSyncMode(), StorageError: err.Error(),
+// describeClosedDataset returns the status of a dataset without a store, except for its health.
+func (n *Node) describeClosedDataset(state State) Status {
+	return Status{
+		Name: n.credentials.Name, Role: string(n.credentials.Role), State: state, SyncMode: n.GetSyncMode(),
+		CertificateExpiryTime: n.CertificateExpiryTime().UTC(), Revoked: n.isRevoked(n.credentials.Name),
 		AwaitedDevices: []string{}, Peers: []PeerStatus{}, Missing: []MissingBlock{}, SecondsLeft: -1, DiskAvailableBytes: -1, DiskDaysLeft: -1,
 	}
+}
+
+// describeFailedOpen returns the status of a dataset whose store cannot be opened.
+func (n *Node) describeFailedOpen(err error) Status {
+	status := n.describeClosedDataset(StateRecovering)
+	status.StorageError = err.Error()
 	status.Health = DeriveHealth(status, time.Now())
+	return status
+}
+
+// describeLeftDataset returns the status of a Node whose dataset the device has erased.
+func (n *Node) describeLeftDataset() Status {
+	status := n.describeClosedDataset(StateJoining)
+	status.Health = Health{Code: HealthLeft, Severity: SeverityWarning, Message: fmt.Sprintf("this device has left the dataset %q, and has erased it", n.name),
+		Action: "Use one of the datasets that the device holds."}
+	if status.Revoked {
+		status.Health = DeriveHealth(status, time.Now())
+	}
 	return status
 }
 

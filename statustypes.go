@@ -39,7 +39,8 @@ type HealthCode = nodestatus.HealthCode
 // first one that applies, so that a root cause hides its consequences.
 const (
 	HealthRevoked       = nodestatus.HealthRevoked
-	HealthLeft          = nodestatus.HealthLeft // Only a FleetDevice has it: the device's access to the dataset has ended.
+	HealthLeft          = nodestatus.HealthLeft    // The device's access to the dataset has ended. In a Status, the device has erased it.
+	HealthNoGrant       = nodestatus.HealthNoGrant // Only a FleetDevice has it: the tablet has connected without a grant for any dataset.
 	HealthStorageError  = nodestatus.HealthStorageError
 	HealthJoining       = nodestatus.HealthJoining
 	HealthRecovering    = nodestatus.HealthRecovering

@@ -1287,7 +1287,7 @@ components:
         lag_blocks: {type: integer, description: Keeps growing while the device is disconnected.}
         unreplicated_blocks: {type: integer, description: The writes whose only copy was on the device at last_contact.}
         unreplicated_attachment_bytes: {type: integer, description: The same for the content of attachments. It is absent if 0.}
-        health: {type: string, description: "A health code, or `left` for a device whose access to the dataset has ended."}
+        health: {type: string, description: "A health code, `left` for a device whose access to the dataset has ended, or `no_grant` for a tablet that has connected without any grant."}
         is_blocked: {type: boolean, description: "The device has refused data calls for 30 s, and needs an operator."}
         awaited_count: {type: integer, description: How many devices a wiped or restored device waits for. Omitted if 0.}
         awaited_devices: {type: array, items: {type: string}, description: The first three of them. Omitted if empty.}

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
 
+	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -18,7 +20,7 @@ func newAcknowledgeLossCommand() *cobra.Command {
 		if err := session.AcknowledgeLoss(ctx); err != nil {
 			return err
 		}
-		return session.output.printResult(struct{}{}, "the node reports no lost writes")
+		return session.output.printResult(struct{}{}, "the node reports no lost writes in the dataset %s", escapeText(cmp.Or(session.dataset, dagkv.DefaultDataset)))
 	})
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -90,6 +91,22 @@ func checkSecret(script *testscript.TestScript, _ bool, paths []string) {
 		script.Check(err)
 		if info.Mode().Perm() != 0o600 {
 			script.Fatalf("%s has mode %v, expected 0600", path, info.Mode())
+		}
+	}
+}
+
+// TestEveryCommandRunsWithDatasets keeps datasetscopes.txtar complete, so that a new command needs a decision about datasets.
+func TestEveryCommandRunsWithDatasets(t *testing.T) {
+	script, err := os.ReadFile("testdata/scripts/datasetscopes.txtar")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = commands[1:] {
+		command := commands[0]
+		commands = append(commands, command.Commands()...)
+		// The demo starts a fleet of its own, which demo_linux_test.go covers.
+		if path := command.CommandPath(); !command.HasSubCommands() && !strings.HasPrefix(path, "dagkv demo") && !regexp.MustCompile(`(?m)^exec `+path+`( |$)`).Match(script) {
+			t.Errorf("datasetscopes.txtar does not run %q", path)
 		}
 	}
 }

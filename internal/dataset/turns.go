@@ -33,8 +33,20 @@ type turn struct {
 	// connectTime is since when a waiting dataset has had a peer, and startTime since when it has had both that and its turn.
 	connectTime, startTime time.Time
 	lastPeerTime           time.Time
+	// usedDuration is the part of its turn that the dataset has had on earlier connections.
+	usedDuration time.Duration
 	// progress is the result of the last poll.
 	progress Progress
+}
+
+// recordOutage suspends the turn of a dataset without a peer, and queues the dataset again after longOutage.
+func (t *turn) recordOutage(now time.Time) {
+	if !t.startTime.IsZero() {
+		t.usedDuration += t.lastPeerTime.Sub(t.startTime)
+	}
+	if t.connectTime, t.startTime = (time.Time{}), (time.Time{}); now.Sub(t.lastPeerTime) >= longOutage {
+		t.isWaiting, t.usedDuration = true, 0
+	}
 }
 
 // assignTurns updates turns, which are in priority order, and returns the time until its next call.
@@ -43,10 +55,10 @@ func assignTurns(turns []*turn, freeCount int, now time.Time) time.Duration {
 	for _, t := range turns {
 		if t.progress.HasPeer {
 			t.lastPeerTime = now
-		} else if t.connectTime, t.startTime = (time.Time{}), (time.Time{}); now.Sub(t.lastPeerTime) >= longOutage {
-			t.isWaiting = true
+		} else {
+			t.recordOutage(now)
 		}
-		if t.progress.HasPeer && t.progress.IsCurrent || !t.startTime.IsZero() && now.Sub(t.startTime) >= turnDuration {
+		if t.progress.HasPeer && t.progress.IsCurrent || !t.startTime.IsZero() && t.usedDuration+now.Sub(t.startTime) >= turnDuration {
 			t.isWaiting = false
 		}
 		if t.isWaiting && t.progress.HasPeer && t.connectTime.IsZero() {

@@ -27,6 +27,12 @@ func TestTurnsFollowThePriorities(t *testing.T) {
 		{"a long outage", longOutage, "---", "dpp"},
 		{"the last one has missed nothing", time.Second, "bbc", "dpd"},
 		{"the first one is current", time.Second, "cbc", "ddd"},
+		{"another long outage", longOutage, "---", "dpp"},
+		{"all connect", time.Second, "bbb", "dpp"},
+		{"half of the first turn", turnDuration / 2, "bbb", "dpp"},
+		{"a cut", time.Second, "---", "dpp"},
+		{"all connect again", time.Second, "bbb", "dpp"},
+		{"the other half of the first turn", turnDuration / 2, "bbb", "ddp"},
 	} {
 		for index, state := range step.states {
 			turns[index].progress = progresses[state]

@@ -14,13 +14,17 @@ import (
 // A step that fails, as on a full disk, is repeated after a delay that doubles between these.
 var retryPolicy = backoff.Policy{Min: time.Second, Max: 30 * time.Second}
 
+// withdrawnSerial precedes the serial number of every statement, so a departure with it confirms the end of no access.
+// It records only that the device has held the dataset.
+const withdrawnSerial = 1
+
 // plan is what the statements say about this device and one dataset.
 type plan struct {
 	rights statement.Rights
 	// genesis is zero without a descriptor.
 	genesis    block.ID
 	isUnlisted bool
-	// isExcluded is statement.Set.IsExcluded. hasDeparted says that the device has reported a departure from the dataset at some time.
+	// isExcluded is statement.Set.IsExcluded. hasDeparted says that the device has reported a departure from the dataset at some time, and has not withdrawn it.
 	isExcluded, hasDeparted bool
 	// departureSerial restarts the worker if a departure that this device has signed before a wipe supersedes its own.
 	departureSerial uint64
@@ -40,7 +44,8 @@ func (m *Manager) makePlan(name string) plan {
 		p.descriptorCount = len(set.ListDescribed())
 	}
 	departure := set.Get(statement.DepartureKey(self.Name))
-	_, p.hasDeparted = departure.GetEntry(name)
+	left, _ := departure.GetEntry(name)
+	p.hasDeparted = left.LeavingSerial > withdrawnSerial
 	if p.rights.IsLeaving() {
 		p.awaitsSave = p.rights.Access != statement.AccessNone && !m.config.AreStatementsSaved()
 		p.departureSerial = departure.GetSerial()
@@ -171,6 +176,11 @@ func (w *worker) applyPlan(ctx context.Context, p plan) error {
 		w.markApplied(ctx)
 		return w.eraseUngrantedCopy(ctx)
 	}
+	if w.manager.config.Self.IsRelay && !p.rights.MayConnect() && p.hasDeparted {
+		// The directory is from a backup that precedes the departure. Without that, the relay is leaving again, and its peers admit it for the hand-over.
+		w.manager.config.Logger.Info("a dataset that this relay has left is stored again; repeating the hand-over", "dataset", w.name)
+		return w.manager.reportDeparture(w.name, withdrawnSerial)
+	}
 	if !p.rights.IsLeaving() || p.awaitsSave {
 		return nil
 	}
@@ -234,6 +244,12 @@ func (w *worker) eraseIfUnneeded(ctx context.Context, p plan) (isErased bool, er
 	case content.BlockCount == 0:
 	case w.manager.config.Self.IsRelay || !p.isExcluded || content.HasWritten && !p.hasDeparted:
 		return false, nil
+	case !p.hasDeparted:
+		// A forced grant has ended the access. After a later grant, the device must know that it has served the dataset.
+		if err := w.erase(); err != nil {
+			return true, err
+		}
+		return true, w.manager.reportDeparture(w.name, withdrawnSerial)
 	}
 	return true, w.erase()
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 const (
@@ -12,6 +13,9 @@ const (
 	// farBehindBlocks is one minute of the fleet's peak write rate, the promised time to converge.
 	farBehindBlocks = 15000
 )
+
+// HealthNoGrant is the health of a FleetDevice that has connected without a grant for any dataset.
+const HealthNoGrant HealthCode = readiness.HealthNoGrant
 
 // Condition is a stable name for what an operator should know about a device of the fleet.
 type Condition string
@@ -42,6 +46,10 @@ func DeriveCondition(device FleetDevice, now time.Time) Condition {
 		return ConditionRevoked
 	case HealthLeft:
 		return ConditionLeft
+	case HealthNoGrant:
+		if now.Sub(device.LastContact) < longSilence {
+			return ConditionBlocked
+		}
 	case HealthJoining, HealthRecovering, HealthCatchingUp, HealthUploading:
 	case HealthCurrent:
 		connected = ConditionCurrent

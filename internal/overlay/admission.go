@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -100,6 +101,9 @@ func (o *Overlay) serveGreeted(conn *transport.Conn, frame []byte) {
 }
 
 func (o *Overlay) serveInbound(conn *transport.Conn, dataset string, hello []byte, hasPeerGreeted bool) {
+	if peer := describeDevice(conn.Peer.Name, conn.Peer.Role); o.isRelay() && !peer.IsRelay && len(o.config.Statements.Set.ListDatasets(peer)) == 0 {
+		o.recordUngranted(peer.Name)
+	}
 	o.mutex.Lock()
 	m, reason := o.meshes[dataset], ""
 	var link *Link
@@ -131,6 +135,20 @@ func (o *Overlay) serveInbound(conn *transport.Conn, dataset string, hello []byt
 		o.logger.Debug("peer connection refused", "address", conn.RemoteAddress(), "error", o.refuse(conn, reason))
 	} else if err == nil {
 		link.serve(hasPeerGreeted)
+	}
+}
+
+// recordUngranted tells one mesh of a tablet without a dataset: that of the default dataset, or else the first by name.
+func (o *Overlay) recordUngranted(name string) {
+	var record func(name string)
+	o.mutex.Lock()
+	for _, dataset := range append([]string{statement.DefaultDataset}, slices.Sorted(maps.Keys(o.meshes))...) {
+		if m := o.meshes[dataset]; m != nil && record == nil {
+			record = m.config.RecordUngranted
+		}
+	}
+	if o.mutex.Unlock(); record != nil {
+		record(name)
 	}
 }
 

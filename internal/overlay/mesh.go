@@ -28,6 +28,8 @@ type MeshConfig struct {
 	// closes when Serve returns. It must keep calling Link.Receive, and return
 	// when ctx ends. Calls for one peer name never overlap.
 	Serve func(ctx context.Context, link *Link) error
+	// RecordUngranted, if set, may be told of a tablet that has connected to this relay without a grant for any dataset.
+	RecordUngranted func(name string)
 }
 
 // Mesh is the connections of one dataset. Its seeds are the relays of the dataset's descriptor, and for the default one Config.Seeds.

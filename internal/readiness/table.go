@@ -229,6 +229,19 @@ func (t *Table) RecordOutdatedContact(now time.Time, name string, isRelay bool) 
 	t.publish(now, e)
 }
 
+// HealthNoGrant is the Report.Health of RecordUngrantedContact.
+const HealthNoGrant = "no_grant"
+
+// RecordUngrantedContact records that a tablet has connected to this relay without a grant for any dataset, unless it has served this one.
+func (t *Table) RecordUngrantedContact(now time.Time, name string) {
+	e := t.addEntry(name, false, false)
+	if e == nil || e.direct != nil || e.IsRelay || !e.Mark.IsZero() || e.Report.Health == HealthNoGrant && now.Sub(e.Report.LastContact) < t.getRefreshInterval() {
+		return
+	}
+	e.Report.Reporter, e.Report.IsConnected, e.Report.Condition = t.owner.Name, false, Condition{OwnHealth: OwnHealth{Health: HealthNoGrant}, LastContact: now}
+	t.publish(now, e)
+}
+
 // IsRelay reports whether name is a known relay.
 func (t *Table) IsRelay(name string) bool {
 	e := t.byName[name]
@@ -240,7 +253,7 @@ func (t *Table) IsRelay(name string) bool {
 func (t *Table) HasDeviceBelow(blockCount uint64) bool {
 	return slices.ContainsFunc(t.entries, func(e *entry) bool {
 		isOnlyNamed := e.Report.Revision == 0 && e.Report.LastContact.IsZero()
-		return !isOnlyNamed && (e.Report.IsOutdated || e.Report.SharedCount < blockCount) && e.Name != t.owner.Name && !t.owner.isRevoked(e.Name)
+		return !isOnlyNamed && e.Report.Health != HealthNoGrant && (e.Report.IsOutdated || e.Report.SharedCount < blockCount) && e.Name != t.owner.Name && !t.owner.isRevoked(e.Name)
 	})
 }
 

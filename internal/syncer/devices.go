@@ -293,6 +293,15 @@ func (r *Replica) RecordOutdatedDevice(now time.Time, name string, isRelay bool)
 	}
 }
 
+// RecordUngrantedTablet enters a tablet that has connected without a grant for any dataset in a relay's table.
+func (r *Replica) RecordUngrantedTablet(now time.Time, name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.config.IsRelay {
+		r.devices.table.RecordUngrantedContact(now, name)
+	}
+}
+
 // HasOtherRelay reports whether this node knows of a relay, besides itself, that is not revoked.
 func (r *Replica) HasOtherRelay() bool {
 	r.mutex.Lock()

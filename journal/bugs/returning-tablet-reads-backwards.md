@@ -8,8 +8,8 @@
 
 **Fix.** The device's own departure names each dataset that it has left. A replica of such a dataset counts as one that has served data, and waits like that of a wiped device.
 
-**Other places.** A tablet whose grant was ended with `--force` erases a dataset without signing a departure, and is not covered.
+**Other places.** A tablet whose grant was ended with `--force` erased a dataset without signing anything. It now signs an entry that confirms no hand-over.
 
 **Cost.** A returning tablet waits for every relay of the dataset, also if it had left it without reading anything.
 
-**Tests.** `returning_tablet_reads_backwards`. Its set-up had two relays and moved the tablet while one was down, which leaving no longer permits, so it has a third.
+**Tests.** `TestReturningTabletAwaitsTheRelayThatItHasReadFrom`, `returning_tablet_reads_backwards`. Its set-up had two relays and moved the tablet while one was down, which leaving no longer permits, so it has a third.

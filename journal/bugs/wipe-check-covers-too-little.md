@@ -29,4 +29,4 @@ It takes one more round trip with two relays, and a tablet sends about 40 B per 
 **Not fixed.** A leaving reader does not ask about its cached attachments, since its peers answer only queries for blocks.
 
 **Tests.** copies_test.go, `TestCopyCheckCountsTwoRelaysThatAreNotConnectedToEachOther`, `until_current_endpoint_ignores_other_datasets`, `until_current_ignores_unpinned_attachment`, `until_current_passes_on_only_relay_with_attachments`,
-`until_current_fails_on_new_granted_tablet`, `mobile_until_current_omits_granted_dataset`, `force_ready_skips_other_datasets`, `damaged_photo_blocks_leaving`.
+`until_current_fails_on_new_granted_tablet`, `mobile_until_current_omits_granted_dataset`, `force_ready_skips_other_datasets`. `damaged_photo_blocks_leaving` also passes by a repair from the duplicate, so `TestLeavingDownloadsTheDeletionOfADamagedAttachment` damages both.

@@ -67,6 +67,8 @@ func AssessDevices(devices []dagkv.FleetDevice) []Device {
 			assessed[i].Label = cmp.Or(faultLabels[device.Health], description.label)
 		case device.Condition == dagkv.ConditionRelayOffline && device.IsConnected:
 			assessed[i].Label = "Relay has no connections"
+		case device.Condition == dagkv.ConditionBlocked && device.Health == dagkv.HealthNoGrant:
+			assessed[i].Label, assessed[i].Action = "Has no grant", "It holds no data. Run dagkv fleet grant for it, or revoke it."
 		case device.Condition == dagkv.ConditionBlocked && device.AwaitedCount > 0:
 			assessed[i].Action = describeWait(device)
 		}
