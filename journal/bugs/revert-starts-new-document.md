@@ -16,6 +16,7 @@ Reads of a put return its exact bytes, so the stamp has them if they are not com
 **Other places.** A concurrent put that a revert makes the winner had lost its origin in the same way.
 
 **Cost.** `raw`, `versions` and `history` show stamps on a restored object, which doubles in size if it is not compact. 2bb644c reads it without its whitespace, and imports over it only with `--previous` or `--overwrite`.
+The revert of 20,000 imported objects took 1.3 s of CPU time in place of 0.6 s, in one run.
 A late patch of a patched document had merged with the revert of a put at once, and now needs the second run.
 
 **Still open.** A late patch wins whole if it builds on a selected put other than the last one, or if the revert has deleted the key or restored something other than a UTF-8 object.
