@@ -136,6 +136,35 @@ func TestNewRowIsAPutUnlessItsKeyHasAValue(t *testing.T) {
 	expectDocument(t, node, "order", `{"status":"done","due":1,"depot":"north"}`, 1, 1)
 }
 
+func TestChangedRowIsAConflictOfAHigherRank(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	const first = `{"status":"assigned","site":{"zip":1},"due":1}`
+	putValue(t, node, "order", first)
+	patchDocument(t, node, "order", `{"status":"assigned","site":{"zip":1}}`, map[string]uint32{"status": 1, "site": 1})
+	row := dagkv.Operation{Key: "order", Value: []byte(`{"status":"cancelled","site":"none","due":2}`), Previous: []byte(first)}
+	expectApplyError(t, node, dagkv.ErrConditionFailed, row)
+	expectImport(t, node, nil, 2, 1, row, row)
+	expectDocument(t, node, "order", `{"status":"assigned","site":{"zip":1},"due":2}`, 1, 2)
+}
+
+func TestLateRowsBesidePatchesAddAtMostOneWriter(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	for expectedCount, row := range map[int]dagkv.Operation{
+		1: {Key: "added", Add: map[string]int64{"/count": 1}},
+		2: {Key: "patched", Patch: []byte(`{"source":"import"}`)},
+	} {
+		for range 10 {
+			patchDocument(t, node, row.Key, `{"note":"client"}`, nil)
+			start := remotecall.Start{Ticket: node.IssueTicket(), IsFromClient: true, HasGracePeriod: true}
+			start.Time = start.Time.Add(-time.Minute)
+			requireNoError(t, importRows(remotecall.WithStart(t.Context(), start), node, row))
+		}
+		if document, err := node.GetDocument(t.Context(), row.Key); err != nil || document.WriterCount != expectedCount {
+			t.Errorf("key %q has %d writers and the error %v, expected %d", row.Key, document.WriterCount, err, expectedCount)
+		}
+	}
+}
+
 func TestImportSavesTheCompleteBatchesOfAnIdleInput(t *testing.T) {
 	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
 	before := node.Status().MergedBlocks

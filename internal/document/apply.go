@@ -29,6 +29,7 @@ func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, err
 	d.ensureResolved()
 	d.revertStamp = nil
 	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: max(d.origin.time, 1)}}
+	a.yieldsToHigherRanks = patch.YieldsToHigherRanks && !isConditional
 	for _, addition := range patch.additions {
 		if err := a.addAmount(d, addition); err != nil {
 			return Result{}, err
@@ -50,6 +51,7 @@ type applier struct {
 	Result
 	dot                                   Dot
 	isConditional, hasPrevious, isNewEdit bool
+	yieldsToHigherRanks                   bool
 	// path is the JSON Pointer of the current edit.
 	path []byte
 }
@@ -115,7 +117,8 @@ func (a *applier) applyMembers(members *memberList, parent edit) (leastRank uint
 func (a *applier) applyEdit(n *node, change edit) (leastRank uint64, err error) {
 	hasMembers := isObject(change.value) && (!isEmptyObject(change.value) || n.isObject() || isObject(change.previous))
 	if a.hasPrevious && (!hasMembers || !n.isObject()) {
-		change.isConcurrent = change.isConcurrent || !n.hasValue(change.previous) && (n.isPresent() || !isNull(change.previous))
+		change.isConcurrent = change.isConcurrent || !n.hasValue(change.previous) && (n.isPresent() || !isNull(change.previous)) ||
+			a.yieldsToHigherRanks && n.containsEntry(func(e *entry) bool { return e.canWin() && !e.isConflict && e.rank > change.rank })
 	}
 	if !hasMembers {
 		return a.setLeaf(n, change)

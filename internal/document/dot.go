@@ -39,11 +39,14 @@ func compareDots(a, b Dot) int {
 	return cmp.Or(cmp.Compare(a.writer, b.writer), cmp.Compare(a.time, b.time))
 }
 
+// CanContinueAt reports whether the writer of d may date its next patch after d, if its clock reads clock.
+func (d Dot) CanContinueAt(clock int64) bool { return clock+maxClockStepMillis > int64(d.time) }
+
 // NextDot returns the dot of a patch of d at the time clock. last is the dot that this process has last used for the key, or zero.
 // Its writer continues only if d has exactly that edit, so that a restart, a restore or a failed write cannot reuse a dot.
 func (d *Document) NextDot(last Dot, clock int64) Dot {
 	time := uint64(min(max(clock, 1), maxTime-maxClockStepMillis))
-	if index := d.vector.findWriter(last.writer); index >= 0 && d.vector.dots[index] == last && time+maxClockStepMillis > last.time {
+	if index := d.vector.findWriter(last.writer); index >= 0 && d.vector.dots[index] == last && last.CanContinueAt(int64(time)) {
 		return Dot{last.writer, max(time, last.time+1)}
 	}
 	// The kernel reseeds in a cloned virtual machine. A generator in the process would give both clones the same writer.

@@ -29,6 +29,8 @@ type PatchOptions struct {
 type Patch struct {
 	// IsNewEdit says that p is no row of an import, which may be repeated. A concurrent edit then counts even if the leaf has an equal one.
 	IsNewEdit bool
+	// YieldsToHigherRanks makes a patch with a previous value leave a conflict where it would fail with ErrLowerRank.
+	YieldsToHigherRanks bool
 
 	object, previous []byte
 	isWhole          bool
@@ -180,8 +182,11 @@ func (p *Patch) parseAdditions(root *node, amounts map[string]int64) error {
 }
 
 // IsEmpty reports whether p is the patch {}, without options that change a member.
-func (p *Patch) IsEmpty() bool {
-	return isEmptyObject(p.object) && p.previous == nil && !p.root.replaces && len(p.additions) == 0
+func (p *Patch) IsEmpty() bool { return p.HasOnlyAdditions() && len(p.additions) == 0 }
+
+// HasOnlyAdditions reports whether p sets and removes no member.
+func (p *Patch) HasOnlyAdditions() bool {
+	return isEmptyObject(p.object) && p.previous == nil && !p.root.replaces
 }
 
 // HasDifference reports false for a patch whose object equals its previous value.

@@ -17,6 +17,9 @@ import (
 // maxPatchAttempts bounds how often a batch reads its documents. Only a peer's write or a local put or delete causes a further attempt.
 const maxPatchAttempts = 64
 
+// lateWriterPrefix, with which no key starts, selects a key's second writer, for the patches that are dated too early for the first.
+const lateWriterPrefix = "\xff"
+
 var errNeedsPatchSlot = errors.New("the patched values exceed smallDocumentBytes, and no slot is free")
 
 func isPatch(o *api.Operation) bool { return o.Patch != nil || o.Previous != nil || len(o.Add) > 0 }
@@ -76,8 +79,9 @@ type patcher struct {
 }
 
 type usedDot struct {
-	key        string
-	last, next document.Dot
+	// writerKey is the key in patchWriters.
+	key, writerKey string
+	last, next     document.Dot
 }
 
 // patchBatch is the patcher of one Apply.
@@ -158,7 +162,7 @@ func (p *patcher) buildOperation(ctx context.Context, target *store.Operation, o
 		if err != nil {
 			return err
 		}
-		patch.IsNewEdit = p.isNewEdit
+		patch.IsNewEdit, patch.YieldsToHigherRanks = p.isNewEdit, !p.isNewEdit
 		applyPatch := func(live []store.Entry) (err error) {
 			hasEdits, err = p.applyPatch(target, operation, patch, live)
 			return convertDocumentError(operation.Key, err)
@@ -183,8 +187,7 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 	if (len(live) == 0 || live[0].Deleted) && patch.IgnorePrevious() && !isConditional(operation) {
 		unmerged = live // The caller has edited a value that somebody has deleted meanwhile, so the delete stays a conflict.
 	}
-	used := usedDot{key: operation.Key, last: p.table.patchWriters.getLastDot(operation.Key, p.table.Store.CountClockJumps())}
-	used.next = merged.NextDot(used.last, p.startTime.UnixMilli())
+	used := p.selectDot(&merged, operation.Key, patch, live)
 	result, err := merged.Apply(patch, used.next, namesVersions(operation))
 	if err != nil {
 		return false, err
@@ -206,6 +209,21 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 	return result.HasEdits, nil
 }
 
+// selectDot continues a writer if it can. A patch that has waited, as the rows of an import do, may be dated too early to follow the last dot.
+func (p *patcher) selectDot(merged *document.Document, key string, patch *document.Patch, live []store.Entry) usedDot {
+	clock, now, clockJumpCount := p.startTime.UnixMilli(), time.Now().UnixMilli(), p.table.Store.CountClockJumps()
+	if patch.HasOnlyAdditions() && len(live) > 0 {
+		clock = max(clock, min(int64(live[0].Version.Time), now)) // An addition wins against no edit, whatever its time.
+	}
+	used := usedDot{key: key, writerKey: key, last: p.table.patchWriters.getLastDot(key, clockJumpCount)}
+	if !used.last.CanContinueAt(clock) && used.last.CanContinueAt(now) {
+		used.writerKey = lateWriterPrefix + key
+		used.last = p.table.patchWriters.getLastDot(used.writerKey, clockJumpCount)
+	}
+	used.next = merged.NextDot(used.last, clock)
+	return used
+}
+
 // readBase sets merged to the document that a patch of live changes, and returns the versions that are not part of it.
 func (p *patcher) readBase(merged *document.Document, key []byte, live []store.Entry) (unmerged []store.Entry, err error) {
 	if len(live) == 0 {
@@ -225,7 +243,7 @@ func (p *patcher) readBase(merged *document.Document, key []byte, live []store.E
 
 // useDot runs before the commit, so that a write with an unknown outcome ends its writer.
 func (p *patcher) useDot(used usedDot) bool {
-	if !p.table.patchWriters.replaceDot(used.key, used.last, used.next) {
+	if !p.table.patchWriters.replaceDot(used.writerKey, used.last, used.next) {
 		return false
 	}
 	if p.usedDots == nil {
@@ -242,7 +260,7 @@ func (p *patcher) releaseDots(write *store.Write) {
 	}
 	for i := range write.Operations {
 		if used, found := p.usedDots[string(write.Operations[i].Key)]; found {
-			p.table.patchWriters.replaceDot(used.key, used.next, used.last)
+			p.table.patchWriters.replaceDot(used.writerKey, used.next, used.last)
 		}
 	}
 }
