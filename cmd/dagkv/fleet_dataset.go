@@ -23,12 +23,15 @@ func newFleetDatasetCommand() *cobra.Command {
 		Short: "Create a dataset, or change its relays",
 		Long: `Create a dataset on the first relay named, which --api or --data selects, or replace the relays of
 an existing one. The CA in DIR signs that, and the relay spreads it. The command can be repeated.
+After a change of CA, it keeps a dataset that any device has reported to that relay. --genesis
+names one that none has, or corrects the descriptor of a dataset that was created again.
 
 With --name default, each device that has no grant for the dataset "default" leaves it.`,
 		Args: requireArguments(1, 1),
 	}
 	name := command.Flags().String("name", "", "`name` of the dataset: lowercase letters, digits and hyphens")
 	relayTexts := command.Flags().StringArray("relay", nil, "a relay that holds it and its peer address, as `DEVICE=HOST:PORT`; may be repeated")
+	knownGenesis := command.Flags().String("genesis", "", "`CID` of the first block, as the field \"dataset\" in the status of a device that has the data")
 	requireFlags(command, "name", "relay")
 	return newNodeCommand(command, func(ctx context.Context, session *session) error {
 		relays, err := parseRelays(*relayTexts)
@@ -37,6 +40,9 @@ With --name default, each device that has no grant for the dataset "default" lea
 		}
 		if err := signAndDeliver(ctx, session, func(signer *authority.Authority, node client.NodeDatasets) ([]byte, error) {
 			descriptor, exists := signer.GetDescriptor(*name)
+			if *knownGenesis != "" {
+				return signer.CorrectDescriptor(*name, descriptor.Genesis, *knownGenesis, relays)
+			}
 			if !exists {
 				if node.Name != relays[0].Name {
 					return nil, fmt.Errorf("a new dataset starts on its first relay, %q, and --api or --data selects %q", relays[0].Name, node.Name)

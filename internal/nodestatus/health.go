@@ -170,8 +170,9 @@ var refusalActions = map[Refusal]string{
 	RefusalNotDagkv:        "If this network has a captive portal, sign in. Otherwise check the --peer address, which must be wss://HOST/PATH behind an HTTPS reverse proxy.",
 	RefusalProxy: "Check the proxy's URL and credentials, and that it allows this device to reach the peer's port. " +
 		"If it allows only port 443, use a wss:// peer. If its certificate is refused, check this device's clock and trusted roots.",
-	RefusalGrant:   "Compare the device's grant and the dataset's relays with the fleet directory, and repeat dagkv fleet grant or dagkv fleet dataset.",
-	RefusalDataset: "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory.",
+	RefusalGrant: "Compare the device's grant and the dataset's relays with the fleet directory, and repeat dagkv fleet grant or dagkv fleet dataset.",
+	RefusalDataset: "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory. " +
+		"If dagkv fleet dataset has created this dataset again after a change of CA, keep the nodes that have its data, and repeat that command with --genesis.",
 }
 
 type peerSummary struct {
