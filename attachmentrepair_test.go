@@ -63,13 +63,19 @@ func TestRelayReportsDamagedAndLostAttachmentsUntilTheirKeysAreDeleted(t *testin
 	requireErrorIs(t, relay.Backup(t.Context(), io.Discard), files.ErrDamaged)
 	requireNoError(t, errors.Join(relay.Close(), os.Remove(fleet.findPhoto("relay", lost))))
 	relay = fleet.open("relay", identity.RoleRelay)
-	waitUntil(t, "the status has the damage", func() bool { return relay.Status().DamagedAttachments == 1 })
+	waitUntil(t, "the status has the damage and the loss", func() bool {
+		status := relay.Status()
+		return status.DamagedAttachments == 1 && status.LostAttachments == 1 && status.MissingAttachments == 2
+	})
 	applyOperations(t, relay, dagkv.Operation{Key: "damaged", Delete: true})
 	expectVerifyProblem(t, relay, files.ComputeRef(lost).String()+" is lost")
 	requireErrorIs(t, relay.Backup(t.Context(), io.Discard), files.ErrDamaged)
 
 	putPhoto(t, relay, "lost", lost)
 	requireNoError(t, relay.Backup(t.Context(), io.Discard))
+	if status := relay.Status(); status.DamagedAttachments != 0 || status.LostAttachments != 0 || status.MissingAttachments != 1 {
+		t.Errorf("%d attachments are damaged, %d lost and %d missing, expected only 1 missing", status.DamagedAttachments, status.LostAttachments, status.MissingAttachments)
+	}
 }
 
 func TestSoleRelayRepairsAttachmentsFromATablet(t *testing.T) {
@@ -83,7 +89,7 @@ func TestSoleRelayRepairsAttachmentsFromATablet(t *testing.T) {
 	fleet.damagePhoto("relay", damaged, 100_000)
 	requireNoError(t, os.Remove(fleet.findPhoto("relay", lost)))
 	expectVerifyProblem(t, relay, "damaged")
-	waitUntil(t, "the repair", func() bool { return relay.Status().DamagedAttachments == 0 && fleet.findPhoto("relay", lost) != "" })
+	waitUntil(t, "the repair", func() bool { return relay.Status().DamagedAttachments+relay.Status().MissingAttachments == 0 })
 	requireNoError(t, tablet.Close())
 	expectPhoto(t, relay, "damaged", damaged)
 	expectPhoto(t, relay, "lost", lost)

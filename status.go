@@ -86,6 +86,7 @@ func (n *Node) Status() Status {
 	attachments := run.Attachments.GetStatus()
 	status.UnreplicatedAttachmentBytes, status.PinnedAttachmentBytes = attachments.UnreplicatedBytes, attachments.PinnedBytes
 	status.DamagedAttachments, status.AttachmentsRefused = attachments.DamagedCount, attachments.IsDiskFull
+	status.MissingAttachments, status.LostAttachments = attachments.MissingCount, attachments.LostCount
 	status.ErasureOverdue = run.Replica.IsErasureOverdue(time.Now()) || attachments.IsErasureOverdue
 	loss := run.Store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount

@@ -151,6 +151,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanize }} days. Grow it, or set a retention."
 
+      - alert: DagkvAttachmentsLost
+        expr: dagkv_lost_attachments + dagkv_damaged_attachments > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} lost or damaged attachments, which no peer has repaired. Keep its last backup, and run dagkv verify."
+
       - alert: DagkvErasureOverdue
         expr: dagkv_erasure_overdue == 1
         for: 15m

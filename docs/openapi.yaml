@@ -1433,6 +1433,8 @@ components:
         unreplicated_attachment_bytes: {type: integer, description: "Content of attachments that no relay is known to hold; on a relay, no other relay."}
         pinned_attachment_bytes: {type: integer, description: "That, and the content that only one of several relays holds. /v1/until-current waits for it."}
         attachments_refused: {type: boolean, description: A relay has had no room for an attachment in the last 30 s.}
+        missing_attachments: {type: integer, description: Attachments that a value refers to and a relay does not have. It is 0 on a tablet.}
+        lost_attachments: {type: integer, description: "Missing attachments that are gone from the disk, or that no peer has sent for 3 days."}
         damaged_attachments: {type: integer, description: Attachments that have failed a hash and are not yet repaired.}
         unconfirmed_blocks: {type: integer, description: "Local writes that no relay is known to hold, although another tablet may. It is 0 on a relay."}
         no_relay_since: {type: string, format: date-time, description: When a tablet lost its last route to a relay. It is absent while there is one.}

@@ -188,6 +188,9 @@ func printStatusDetails(output io.Writer, dataset string, status dagkv.Status) e
 	if status.PinnedAttachmentBytes > 0 || status.DamagedAttachments > 0 {
 		printRow("Attachments", fmt.Sprintf("%d bytes pinned, %d unreplicated; %d damaged", status.PinnedAttachmentBytes, status.UnreplicatedAttachmentBytes, status.DamagedAttachments))
 	}
+	if status.MissingAttachments > 0 {
+		printRow("Awaited", fmt.Sprintf("%d attachments missing, %d of them lost", status.MissingAttachments, status.LostAttachments))
+	}
 	printRow("Sync", fmt.Sprintf("%s, about %d packets in the last minute", status.SyncMode, status.PacketsPerMinute))
 	if len(status.Peers) > 0 {
 		printRow()

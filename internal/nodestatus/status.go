@@ -78,6 +78,10 @@ type Status struct {
 	PinnedAttachmentBytes       int64 `json:"pinned_attachment_bytes"`
 	// DamagedAttachments counts those that have failed a read, and are not yet fetched again.
 	DamagedAttachments int `json:"damaged_attachments"`
+	// MissingAttachments counts those that a value refers to and a relay does not have. It is 0 on a tablet.
+	// LostAttachments counts those of them that have vanished from its disk, or that no peer has sent for 3 days.
+	MissingAttachments int `json:"missing_attachments"`
+	LostAttachments    int `json:"lost_attachments"`
 	// AttachmentsRefused says that a relay has had no room for an attachment in the last 30 s.
 	AttachmentsRefused bool `json:"attachments_refused"`
 	// NoRelaySince is when a tablet that knows of relays lost its last route to one, or started without it. It is zero while it has a route.

@@ -5,6 +5,8 @@ import (
 	"strings"
 )
 
+const lastCopyAction = "Otherwise put it again from a backup, or delete the keys that refer to it; dagkv verify names it."
+
 // addStorageWarnings raises the severity of health for conditions that need an operator before they affect sync.
 // The code stays, since the node is as current as without them.
 func addStorageWarnings(health Health, status Status) Health {
@@ -24,7 +26,10 @@ func addStorageWarnings(health Health, status Status) Health {
 	}
 	if status.DamagedAttachments > 0 {
 		addWarning(FormatCount(uint64(status.DamagedAttachments), "attachment")+" failed a checksum",
-			"Connect a relay that has the content, and check the disk. If no copy is left, delete the keys that refer to it; dagkv verify names it.")
+			"Connect a device that has the content, and check the disk. "+lastCopyAction)
+	}
+	if status.LostAttachments > 0 {
+		addWarning("the content of "+FormatCount(uint64(status.LostAttachments), "attachment")+" is missing", "Connect a device that has the content. "+lastCopyAction)
 	}
 	if status.ErasureOverdue {
 		addWarning("values that are older than --retention-age are not erased yet",
