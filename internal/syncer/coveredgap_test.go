@@ -74,3 +74,29 @@ func TestHeadThatAwaitsItsFsyncIsNotStaged(t *testing.T) {
 		t.Error("hasStagedHeads = true, expected false without a staged block")
 	}
 }
+
+// The relay has taken over a head that is an ancestor of its other one, from a node whose count hides the block between them.
+// The tablet has merged that descendant by the same count, so a walk from its tips passes the head.
+func TestHeadThatAWalkSkipsIsRequestedAsMissing(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	author, relay := network.addNode("author", false), network.addNode("relay", true)
+	other, tablet := network.addNode("other", false), network.addNode("tablet", false)
+	author.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 2, "ancestor")
+	author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "covered")
+	author.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 4, "child")
+	other.writeBranch("long", 5)
+	tablet.copyLog(other)
+	relay.copyLog(other)
+	relay.copyLog(author)
+	for _, node := range []*testNode{other, tablet} {
+		node.pruneLog()
+		node.copyBlocks(author, store.Range{First: 3, End: 4})
+	}
+	other.copyBlocks(author, store.Range{First: 1, End: 2})
+	link := network.connect(other, relay)
+	network.maintainUntil(time.Minute, "the relay has three heads", func() bool { return len(relay.store.View().Heads) == 3 })
+	link.close(nil)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has both writes below the child", func() bool { return tablet.hasKey("ancestor") && tablet.hasKey("covered") })
+}

@@ -3,6 +3,7 @@ package syncer
 import (
 	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -24,7 +25,7 @@ func (s *Session) listMissing(request *wire.Fetch, all []store.MissingBlock) {
 	all = slices.DeleteFunc(all, func(missing store.MissingBlock) bool { return r.needsStateFor(missing.Ref()) })
 	// The blocks that this peer can read go first, in case the list is cut short.
 	maxCount := min(wire.MaxMissingCount, s.sender.Size.GetRefLimit())
-	for _, ref := range s.gaps.readable {
+	for _, ref := range slices.Concat(s.gaps.readable, s.listSkippedHeads()) {
 		if !r.isStored(ref) && len(request.Missing) < maxCount/2 {
 			request.Missing = append(request.Missing, ref)
 		}
@@ -44,6 +45,15 @@ func (s *Session) listMissing(request *wire.Fetch, all []store.MissingBlock) {
 			request.Missing = append(request.Missing, missing.Ref())
 		}
 	}
+}
+
+// listSkippedHeads returns the peer's heads that a complete catch-up has not delivered. After a clone, a head can be an ancestor
+// of a block that this node has merged by a count, and the peer's walk then takes it for stored.
+func (s *Session) listSkippedHeads() []block.Ref {
+	if s.offer.latest.Digest != s.gaps.caughtUpDigest {
+		return nil
+	}
+	return slices.DeleteFunc(s.listNewHeads(&s.offer.latest), func(ref block.Ref) bool { return slices.Contains(s.gaps.readable, ref) })
 }
 
 // continueMissingRotation runs when a catch-up is complete. A standby gets its next request once a probe finds a readable block.
