@@ -140,7 +140,7 @@ func WithAfter(block dagkv.BlockID) Option {
 	}
 }
 
-// WithAfterPosition is WithAfter for a position, which a node recognizes offline, whatever it has pruned.
+// WithAfterPosition is WithAfter for a position. A node that has pruned the write of another device may need a peer to recognize it.
 func WithAfterPosition(position dagkv.Position) Option { return WithAfter(dagkv.BlockID(position)) }
 
 // WithRelayWait makes a write wait until a relay has saved it.
