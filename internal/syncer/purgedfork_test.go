@@ -135,12 +135,10 @@ func TestPurgeFromASnapshotHidesNoLaterFork(t *testing.T) {
 }
 
 // The write precedes the purged tombstone, both nodes have pruned, and no live version shows the fork. A fleet in which the sender had
-// merged, deleted and purged that write would leave the same bytes, so docs/guarantees.md states this limit.
-func TestCollectedPurgeOfAPrunedSenderRemovesAnEarlierMiscountedWrite(t *testing.T) {
+// merged, deleted and purged that write would leave the same bytes, so only a wait for a node with all history would avoid it.
+func TestKnownFaultPurgeOfAPrunedSenderRemovesAWriteOfAClone(t *testing.T) {
 	t.Parallel()
-	if mergeCollectedPurge(t, 50, false) {
-		t.Error("the write is live, expected the purge to remove it as it removes a purged one")
-	}
+	expectFailure(t, mergeCollectedPurge(t, 50, false), "a write that nothing has superseded is lost")
 }
 
 // The relay knows its blocks by hash. Both branches share the first block, whose write the relay has purged.
