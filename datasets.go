@@ -147,6 +147,9 @@ func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
 	return genesis, err
 }
 
+// ExportStatements returns the statements that the node knows, in the form that AddStatement takes. It is empty if there are none.
+func (n *Node) ExportStatements() []byte { return statement.EncodePEM(n.statements.Set.List()...) }
+
 // AddStatement takes one or more PEM descriptors and grants that the fleet CA signed, and passes them on to the fleet. It returns once they
 // are on stable storage, and this node's datasets follow them. A statement that has been replaced has no effect. Any other data is ErrInvalid.
 func (n *Node) AddStatement(data []byte) error {

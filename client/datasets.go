@@ -70,6 +70,15 @@ func (c *Client) CreateDataset(ctx context.Context, name string) (genesis dagkv.
 	return response.Genesis, err
 }
 
+// ExportStatements returns the statements that the node knows, in PEM form.
+func (c *Client) ExportStatements(ctx context.Context) ([]byte, error) {
+	var data bytes.Buffer
+	if err := c.download(ctx, call{path: "/v1/statements", isOfNode: true}, &data); err != nil {
+		return nil, err
+	}
+	return data.Bytes(), nil
+}
+
 // AddStatement hands the node descriptors and grants that the fleet CA signed, in PEM form.
 func (c *Client) AddStatement(ctx context.Context, data []byte) error {
 	return c.download(ctx, call{method: http.MethodPost, path: "/v1/statements", body: bytes.NewReader(data), isOfNode: true}, io.Discard)

@@ -864,6 +864,14 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/statements:
+    get:
+      operationId: exportStatements
+      summary: List the statements that the node knows
+      responses:
+        "200": {description: "They are in PEM form. The body is empty if there are none.", content: {application/x-pem-file: {schema: {type: string}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: addStatements
       summary: Save and spread descriptors and grants that the fleet CA signed

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/authority"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/statement"
 	"github.com/norvane/dagkv/internal/topology"
@@ -94,8 +95,14 @@ func signAndDeliver(ctx context.Context, session *session, sign func(*authority.
 	if node.Role != string(identity.RoleRelay) {
 		return fmt.Errorf("%s is a tablet; pass the --api or --data of a relay", node.Name)
 	}
-	// An empty request tests the token.
-	if err := session.AddStatement(ctx, nil); err != nil && !errors.Is(err, dagkv.ErrInvalid) {
+	// This also tests the token. A relay of release 2bb644c lacks the call, so an empty request does that.
+	known, err := session.ExportStatements(ctx)
+	if errors.Is(err, protocol.ErrMethodNotAllowed) {
+		if err = session.AddStatement(ctx, nil); errors.Is(err, dagkv.ErrInvalid) {
+			err = nil
+		}
+	}
+	if err = errors.Join(err, signer.Merge(known)); err != nil {
 		return err
 	}
 	statements, err := sign(signer, node)

@@ -4,6 +4,7 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -69,6 +70,29 @@ func Open(directory string) (*Authority, error) {
 
 // Close releases the lock.
 func (a *Authority) Close() error { return a.lock.Close() }
+
+// Merge takes the PEM statements of a relay, and adopts the descriptors and grants that are newer than those of the directory, as after its restore.
+// The next statements would otherwise replace them without their content. It fails if this CA has not signed one of those.
+func (a *Authority) Merge(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	statements, err := statement.ParsePEM(data)
+	if err != nil {
+		return err
+	}
+	statements = slices.DeleteFunc(statements, func(s *statement.Statement) bool {
+		return s.Key.Kind != statement.KindDescriptor && s.Key.Kind != statement.KindGrant || s.Serial <= a.signed.Get(s.Key).GetSerial()
+	})
+	for _, newer := range statements {
+		// An Ed25519 signature is deterministic.
+		if own, err := statement.Sign(*newer, a.fleet.Sign); err != nil || !bytes.Equal(own.Raw, newer.Raw) {
+			return fmt.Errorf("the CA in %s has not signed the relay's statement about %q", filepath.Dir(a.path), newer.Key.Name)
+		}
+	}
+	a.signed.Add(statements...)
+	return nil
+}
 
 // GetDescriptor returns the latest descriptor of the dataset name.
 func (a *Authority) GetDescriptor(name string) (statement.Descriptor, bool) {

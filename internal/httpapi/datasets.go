@@ -98,6 +98,11 @@ func (s *Server) handleCreateDataset(x *exchange) error {
 	return x.writeJSON(protocol.CreateDatasetResponse{Genesis: genesis})
 }
 
+func (s *Server) handleExportStatements(x *exchange) error {
+	x.writeBody(http.StatusOK, "application/x-pem-file", s.node.ExportStatements())
+	return nil
+}
+
 func (s *Server) handleAddStatements(x *exchange, body []byte) error {
 	if err := s.node.AddStatement(body); err != nil {
 		return err

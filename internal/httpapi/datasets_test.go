@@ -20,6 +20,7 @@ func (a testAPI) addStatements(sign func(*authority.Authority) ([]byte, error)) 
 	statements, err := sign(signer)
 	requireNoError(a.t, errors.Join(err, signer.Close()))
 	a.expectStatus(200, "POST /v1/statements", string(statements))
+	a.expectStatus(200, "GET /v1/statements", "")
 }
 
 func (a testAPI) createDataset(name string) {

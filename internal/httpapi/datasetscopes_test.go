@@ -86,6 +86,7 @@ var scopedRequests = map[string]scopedRequest{
 	"PUT /v1/sync-mode":          {scope: scopeNode, body: `{"mode":"full"}`},
 	"POST /v1/network-changed":   {scope: scopeNode},
 	"POST /v1/datasets/{name}":   {scope: scopeNode, target: "/v1/datasets/north"},
+	"GET /v1/statements":         {scope: scopeNode},
 	"POST /v1/statements":        {scope: scopeNode, body: "malformed", statusCode: http.StatusBadRequest},
 	"GET /v1/tokens":             {scope: scopeNode},
 	"POST /v1/tokens":            {scope: scopeNode, body: `{"name":"app","access":"read"}`},

@@ -101,7 +101,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/status/datasets", acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleDatasetSummary)}}, nil},
 		{protocol.DatasetsPath, acrossDatasets, methods{get: {monitor, s.withStreamLease(s.handleListDatasets)}}, nil},
 		{protocol.DatasetsPath + "/{name}", ofNode, methods{post: {admin, s.handleCreateDataset}}, nil},
-		{"/v1/statements", ofNode, methods{post: {admin, s.withBody(maxStatementBytes, s.handleAddStatements)}}, nil},
+		{"/v1/statements", ofNode, methods{get: {admin, s.handleExportStatements}, post: {admin, s.withBody(maxStatementBytes, s.handleAddStatements)}}, nil},
 		{"/v1/forward", ofDataset, methods{post: {admin, s.handleForward}}, []string{"prefix", "key", "to", "follow"}},
 		{"/v1/tokens", ofNode, methods{get: {admin, s.handleListTokens}, post: {admin, s.withControlBody(s.handleCreateToken)}}, nil},
 		{"/v1/tokens/{name}", ofNode, methods{remove: {admin, s.handleRevokeToken}}, nil},

@@ -39,7 +39,7 @@ var expectedEndpoints = map[dagkv.TokenAccess][]string{
 	dagkv.TokenAdmin: {
 		"DELETE /v1/staged", "POST /v1/acknowledge-loss", "POST /v1/force-ready", "POST /v1/verify", "GET /v1/backup", "POST /v1/history", "GET /v1/revocations",
 		"POST /v1/revocations", "PUT /v1/sync-mode", "POST /v1/network-changed", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/{name}",
-		"GET /debug/pprof/{profile}", "PUT /debug/faults", "POST /v1/datasets/{name}", "POST /v1/statements", "POST /v1/forward",
+		"GET /debug/pprof/{profile}", "PUT /debug/faults", "POST /v1/datasets/{name}", "GET /v1/statements", "POST /v1/statements", "POST /v1/forward",
 	},
 }
 
