@@ -479,6 +479,7 @@ paths:
       parameters:
         - {name: batch_size, in: query, description: Operations per block., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: overwrite, in: query, description: Sets overwrite in each operation., schema: {type: boolean}}
+        - {name: skip_refused, in: query, description: "Continues after a line that the state of its key refuses, and ends with 412.", schema: {type: boolean}}
         - $ref: "#/components/parameters/Ticket"
         - $ref: "#/components/parameters/TicketAge"
         - $ref: "#/components/parameters/GracePeriod"
@@ -1147,6 +1148,11 @@ components:
             line: {type: integer, description: The first line that a failed import did not save.}
             disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}
             imported: {type: integer, description: What a failed import saved.}
+            skipped_count: {type: integer, description: The lines that an import with skip_refused has not saved.}
+            skipped:
+              type: array
+              description: The first 1,000 of them.
+              items: {type: object, required: [line, message], properties: {line: {type: integer}, message: {type: string}}}
             version: {type: string, description: The saved write whose wait for a relay failed.}
             block: {type: string, description: The block of that write.}
             position: {type: string, description: Its position.}
@@ -1165,6 +1171,10 @@ components:
           description: The ranks of members of the document, by top-level name or JSON Pointer.
           additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
         conflicts: {type: integer, description: "The number of edits that are not part of the value, when there are any."}
+        staged_supersedes: &stagedSupersedes
+          type: array
+          description: The versions that a staged write replaced. An import of the line, with its version, supersedes no others.
+          items: {type: string}
     Document:
       type: object
       required: [key, value, versions]
@@ -1215,6 +1225,8 @@ components:
           description: The object, or its text, that was edited into value or patch. Only the leaves that differ are written.
           oneOf: [{type: object, additionalProperties: true}, {type: string}]
         overwrite: {type: boolean, description: "In an import, write the value even if the key has it already, or has been patched."}
+        version: {type: string, description: The version of a staged write.}
+        staged_supersedes: *stagedSupersedes
         if_version: {type: string}
         if_no_versions: {type: boolean}
         if_versions: {type: array, minItems: 1, items: {type: string}}
