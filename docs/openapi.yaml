@@ -893,7 +893,8 @@ paths:
       operationId: forwardKeys
       summary: Copy the live versions under a prefix into another dataset of the node, while the request lasts
       parameters:
-        - {name: prefix, in: query, required: true, description: Select the keys that start with this. It may be empty., schema: {type: string}}
+        - {name: prefix, in: query, description: Select the keys that start with this. It may be empty. It is required unless key is set., schema: {type: string}}
+        - {name: key, in: query, description: Select this key and those that start with it and a slash., schema: {type: string}}
         - {name: to, in: query, required: true, description: The name of the destination., schema: {type: string}}
         - {name: follow, in: query, description: Go on with later edits., schema: {type: boolean}}
       responses:
@@ -907,7 +908,9 @@ paths:
                 properties:
                   keys: {type: integer, description: The keys that were compared.}
                   versions: {type: integer, description: The versions that the destination lacked.}
-                  copied: {type: boolean, description: The destination has all keys that the node had at the start.}
+                  copied: {type: boolean, description: The destination has all keys that the node had at the start with their attachments.}
+                  pending_keys: {type: integer, description: The forwarded keys whose attachments have yet to reach the node.}
+                  first_pending_key: {type: string}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -1378,7 +1381,7 @@ components:
               time: {type: string, format: date-time}
               deleted: {type: boolean}
               is_compared: {type: boolean, description: The node has read the versions that this one superseded.}
-              changes: {type: array, items: {type: object, required: [path], properties: {path: {type: string}, old: {type: string}, new: {type: string}}}}
+              changes: {type: array, items: {type: object, required: [path], properties: {path: {type: string}, old: {type: string}, new: {type: string}, is_conflict: {type: boolean}}}}
               change_count: {type: integer}
         next_page: {type: string}
         is_history_truncated: {type: boolean}
