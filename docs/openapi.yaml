@@ -1101,7 +1101,7 @@ components:
             properties:
               version: {type: string}
               block: {type: string, description: The CID of the block.}
-              position: {type: string, description: "An opaque name of the write for after, which any replica recognizes offline."}
+              position: {type: string, description: "An opaque name of the write for after."}
               versions: {type: array, items: {type: string}, description: "Of a batch: the version of each operation, in the order of the request."}
     Imported:
       description: All of the input is on stable storage.
