@@ -48,8 +48,12 @@ type collector struct {
 // The store removes the files that it has adopted, and the caller all others.
 func (s *Store) GetLayerDirectory() string { return s.storeDirectory.Join(layout.LayerDirectoryName) }
 
-// HoldsLayerFile reports whether the store has adopted the file name of GetLayerDirectory.
-func (s *Store) HoldsLayerFile(name string) bool { return s.layers.Holds(name) }
+// HoldsLayerFile reports whether the store, or an index that was moved into its directory, has adopted the file name of GetLayerDirectory.
+func (s *Store) HoldsLayerFile(name string) bool {
+	return s.layers.Holds(name) || s.retired.HoldsLayerFile(name)
+}
+
+func (s *successor) HasAdoptedLayer(name string) bool { return s.layers.Holds(name) }
 
 func (s *Store) reportLayerDamage(name string, err error) {
 	s.options.Logger.Warn("a layer file is damaged, and its unreadable values will be fetched again", "file", name, "error", err)

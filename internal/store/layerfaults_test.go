@@ -323,3 +323,60 @@ func TestRetiredStoreCarriesNoValueOfADiscardedInstallation(t *testing.T) {
 	f.rebuildWithoutPeers()
 	f.requireMergedState()
 }
+
+// The successor has overwritten and pruned the bases, so only the retired log has them.
+func TestRetiredStoreReadsBasesFromItsLog(t *testing.T) {
+	t.Parallel()
+	f := newEditFixture(t, vfs.NewMem())
+	f.installLayers(200)
+	if f.countEditsOfStoredBases() == 0 {
+		t.Fatal("no value is an edit of one in the log, expected some")
+	}
+	f.close()
+	for _, path := range []string{catalogPath, catalogPath + ".copy"} {
+		flipByte(t, f.options.FS, path, 20)
+	}
+	f.open()
+	requireNoError(t, f.AcknowledgeRebuild())
+	f.deliver(f.history.blocks[:150], 7)
+	f.pruneLog()
+	f.carry()
+	for key, live := range f.history.mergeBlocks(f.merged) {
+		for _, expected := range live {
+			if content, err := f.FindContent(KeyVersion{Key: []byte(key), Version: expected.version}); err != nil || string(content.Value) != expected.value {
+				t.Fatalf("version %s of key %q has the value %q and the error %v, expected %q", expected.version, key, content.Value, err, expected.value)
+			}
+		}
+	}
+	if f.GetLoss() != (Loss{}) {
+		t.Errorf("GetLoss() = %+v, expected no loss", f.GetLoss())
+	}
+}
+
+func TestMovedIndexIsKeptUntilItsLayersAreMovedToo(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	f := newEditFixture(t, disk)
+	f.installLayers(200)
+	f.close()
+	requireNoError(t, disk.Rename("/data", "/old"))
+	f.open()
+	f.deliver(f.history.blocks[:1], 1)
+	f.close()
+	requireNoError(t, errors.Join(disk.Rename("/old/index", "/data/index.retained-1"), disk.Rename("/old/log", "/data/orphans")))
+	f.open()
+	f.carry()
+	if _, err := disk.Stat("/data/index.retained-1"); err != nil || f.GetLoss() == (Loss{}) {
+		t.Fatalf("the moved index has the error %v and the loss is %+v, expected a kept index and a loss", err, f.GetLoss())
+	}
+	f.close()
+	requireNoError(t, disk.Rename("/old/layers", "/data/layers"))
+	if f.open(); !f.HoldsLayerFile("100-200") {
+		t.Error("HoldsLayerFile is false for the file of the moved index")
+	}
+	f.carry()
+	f.requireMergedState()
+	if _, err := disk.Stat("/data/layers/100-200"); err == nil || f.HasRetiredFiles() {
+		t.Error("the moved files remain after the carry")
+	}
+}

@@ -201,7 +201,7 @@ func (s *Store) openIndexAndLog() (err error) {
 		return err
 	}
 	layerDirectory := layout.Directory{FS: s.retryFS, Path: s.GetLayerDirectory()}
-	if s.layers, err = layerset.Open(layerDirectory, s.index, s.reportLayerDamage); err != nil {
+	if s.layers, err = layerset.Open(layerDirectory, layout.Directory{FS: s.retryFS, Path: s.indexDirectory.Path}, s.index, s.reportLayerDamage); err != nil {
 		return errors.Join(err, s.index.Close())
 	}
 	s.log = mergelog.NewReader(mergelog.ReaderOptions{

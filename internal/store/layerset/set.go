@@ -58,8 +58,9 @@ type snapshot struct {
 
 // Set is the adopted files of a store. It is safe for concurrent use, but only one goroutine at a time may change it.
 type Set struct {
-	directory layout.Directory
-	onDamage  func(name string, err error)
+	// indexDirectory has the copy of the table.
+	directory, indexDirectory layout.Directory
+	onDamage                  func(name string, err error)
 
 	mutex   sync.Mutex
 	table   table
@@ -67,23 +68,23 @@ type Set struct {
 }
 
 // Open opens the files in directory that indexDB lists. A missing file is damaged. onDamage is called once for each damaged file.
-func Open(directory layout.Directory, indexDB *index.DB, onDamage func(name string, err error)) (*Set, error) {
+func Open(directory, indexDirectory layout.Directory, indexDB *index.DB, onDamage func(name string, err error)) (*Set, error) {
 	rows := tableReader{encodedModels: make(map[uint64][]byte)}
 	if err := indexDB.Visit([]byte(tableKey), rows.addRow); err != nil {
 		return nil, err
 	}
-	return openFiles(directory, rows, onDamage)
+	s, err := openFiles(directory, rows, onDamage)
+	if err == nil {
+		s.indexDirectory = indexDirectory
+		_ = s.saveTableCopy() // A failing disk must not prevent a start.
+	}
+	return s, err
 }
 
 // OpenIntact is Open for the closed indexes in indexPaths, which may be damaged. The result only reads.
 func OpenIntact(directory layout.Directory, indexPaths []string) (*Set, error) {
-	rows, entries := tableReader{encodedModels: make(map[uint64][]byte)}, index.NewIntactIterator(directory.FS, indexPaths, []byte(tableKey))
-	for entries.Next() {
-		for _, value := range entries.AllValues {
-			_ = rows.addRow(entries.Key, value) // The values of the files that it omits are unreadable.
-		}
-	}
-	if err := entries.Close(); err != nil {
+	rows, err := readIntactTable(directory.FS, indexPaths)
+	if err != nil {
 		return nil, err
 	}
 	return openFiles(directory, rows, func(string, error) {})
@@ -224,13 +225,15 @@ func (s *Set) Adopt(merger *Merger, run *index.Run, commit func() error) error {
 		next.lastNumber, next.files, files, err = f.Number, append(next.files, f.FileInfo), append(files, f), errors.Join(err, f.openError)
 	}
 	if len(files) > len(previous.files) {
-		putTable(run, next, previous.files, files)
+		putTable(run.Put, next, previous.files, files)
 	}
 	if s.publish(next, files); err == nil {
 		err = commit()
 	}
 	if err != nil {
 		s.publish(previousTable, slices.Clone(previous.files))
+	} else if len(files) > len(previous.files) {
+		_ = s.saveTableCopy() // The next change or start repeats it.
 	}
 	return err
 }
@@ -241,7 +244,7 @@ func (s *Set) Drop(indexDB *index.DB, numbers []uint64) error {
 	next, previous := s.getState()
 	commit := func(files []*file) error {
 		run := indexDB.NewRun("layer-table")
-		putTable(run, next, previous, files)
+		putTable(run.Put, next, previous, files)
 		if err := run.Commit(); err != nil {
 			return err
 		}
@@ -275,6 +278,10 @@ func (s *Set) Drop(indexDB *index.DB, numbers []uint64) error {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("remove a layer file: %w", err)
+	}
+	// A model has parts of values too.
+	if err := s.saveTableCopy(); err != nil {
+		return err
 	}
 	next.files = slices.DeleteFunc(slices.Clone(next.files), func(info FileInfo) bool { return info.isDropped })
 	return commit(slices.Clone(previous))

@@ -2,13 +2,17 @@ package layerset
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // The index has the table of the files in one row, and each model in rows of modelRowBytes, since one large value would slow its compactions.
@@ -73,9 +77,35 @@ func (r *tableReader) addRow(key, value []byte) error {
 	return nil
 }
 
-// putTable adds next to run, with the models that only one of previous and next uses.
-func putTable(run *index.Run, next table, previousFiles, nextFiles []*file) {
-	run.Put([]byte(tableKey), next.encode())
+// readIntactTable reads the table of the closed indexes in indexPaths, which may be damaged.
+func readIntactTable(fileSystem vfs.FS, indexPaths []string) (tableReader, error) {
+	rows, entries := tableReader{encodedModels: make(map[uint64][]byte)}, index.NewIntactIterator(fileSystem, indexPaths, []byte(tableKey))
+	for entries.Next() {
+		for _, value := range entries.AllValues {
+			_ = rows.addRow(entries.Key, value) // The values of the files that it omits are unreadable.
+		}
+	}
+	err := entries.Close()
+	for _, path := range indexPaths {
+		err = errors.Join(err, rows.addTableCopy(layout.Directory{FS: fileSystem, Path: path}))
+	}
+	return rows, err
+}
+
+// ListIntactNames returns the names of the files that the closed indexes in indexPaths have adopted.
+func ListIntactNames(fileSystem vfs.FS, indexPaths []string) (names []string, err error) {
+	rows, err := readIntactTable(fileSystem, indexPaths)
+	for _, info := range rows.files {
+		if !info.isDropped {
+			names = append(names, info.Name)
+		}
+	}
+	return names, err
+}
+
+// putTable calls put with the row of next, and with those of the models that only one of previousFiles and nextFiles uses.
+func putTable(put func(key, value []byte), next table, previousFiles, nextFiles []*file) {
+	put([]byte(tableKey), next.encode())
 	previousModels, nextModels := collectModels(previousFiles), collectModels(nextFiles)
 	allModels := maps.Clone(previousModels)
 	maps.Copy(allModels, nextModels)
@@ -86,7 +116,7 @@ func putTable(run *index.Run, next table, previousFiles, nextFiles []*file) {
 			if isKept {
 				row = encoded[offset:min(len(encoded), offset+modelRowBytes)]
 			}
-			run.Put(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(tableKey), id), uint32(offset)), row)
+			put(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(tableKey), id), uint32(offset)), row)
 		}
 	}
 }

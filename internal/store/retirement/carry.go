@@ -2,6 +2,7 @@ package retirement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -77,7 +78,7 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	}
 	successor := r.set.successor
 	var blockCount, versionCount int
-	var hasSkippedDamage bool
+	var skipped state.SkippedDamage
 	carryPack := func(p *pack.Pack) error {
 		count, err := successor.Carry(p)
 		blockCount += count
@@ -93,13 +94,13 @@ func (r *retiredStore) carry(ctx context.Context) error {
 			err = r.visitOwnStaged(ctx, carryPack)
 		}
 		if err == nil && len(r.indexes) > 0 && !r.isIndexSafe {
-			versionCount, hasSkippedDamage, err = r.carryVersions(ctx)
+			versionCount, skipped, err = r.carryVersions(ctx)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
-	entry := r.set.record.getEntry(r.generation)
+	entry, hasSkippedDamage := r.set.record.getEntry(r.generation), skipped != state.SkippedDamage{}
 	areHolesMerged, err := successor.AreMerged(slices.DeleteFunc(slices.Clone(entry.heads), func(head block.Ref) bool { return head == block.Ref{} }))
 	hasUnmerged := slices.ContainsFunc(r.files, (*logFile).hasUnmerged)
 	// A successor with a hole cannot look up a head of format 1. A later head or a block of the log descends from it, and stands for it.
@@ -112,6 +113,12 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	isLoss := areHolesMerged && hasUnmerged && (entry.hasHeads || len(r.indexes) == 0 || hasSkippedDamage) || !areDottedHeadsMerged && (hasSkippedDamage || len(r.indexes) == 0)
 	if isLoss && !r.isLeftover && !entry.wasCarried && err == nil {
 		err = successor.RecordLoss(blockCount)
+	}
+	if r.isLeftover && skipped.HasLayerValues && err == nil {
+		if r.reportUnreadableLayers(); !r.isLayerLossReported {
+			err = successor.RecordLoss(blockCount)
+			r.isLayerLossReported = err == nil
+		}
 	}
 	if areHolesMerged && len(entry.heads) > 0 && !r.isLeftover && len(r.indexes) == 1 && err == nil {
 		err = r.carryPrunedIDs(ctx)
@@ -145,34 +152,46 @@ func (r *retiredStore) carryPrunedIDs(ctx context.Context) error {
 	return errors.Join(err, r.set.successor.AddPrunedIDs(batch))
 }
 
-func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, hasSkippedDamage bool, err error) {
-	var batch []state.IntactVersion
-	var batchBytes int
-	// A version whose read has failed may be incomplete, and only a bad sector is a reason to carry it like that.
-	var readFailure error
-	fileSystem := recovery.WatchReadErrors(r.watchIndex(r.directory).FS, func(err error) {
+// indexReader reads the versions of the retired indexes.
+type indexReader struct {
+	state.IntactSource
+	log *logReader
+	// readFailure is a failed read that is no bad sector.
+	readFailure error
+}
+
+func (r *retiredStore) newIndexReader() *indexReader {
+	reader := &indexReader{log: newLogReader(r.files)}
+	layers := r.watchIndex(r.getLayerDirectory())
+	layers.FS = recovery.WatchReadErrors(layers.FS, func(err error) {
 		if !recovery.IsBadSector(err) {
-			readFailure = err
+			reader.readFailure = err
 		}
 	})
+	reader.IntactSource = state.IntactSource{IndexPaths: r.listIndexPaths(), Layers: layers, FindContent: r.set.successor.FindContent, ReadLogged: reader.log.readContent}
+	return reader
+}
+
+func (i *indexReader) getError() error { return cmp.Or(i.readFailure, i.log.err) }
+
+func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, skipped state.SkippedDamage, err error) {
+	var batch []state.IntactVersion
+	var batchBytes int
+	reader := r.newIndexReader()
 	commitBatch := func() error {
-		if readFailure != nil {
-			return readFailure
+		// A version whose read has failed may be incomplete, and only a bad sector is a reason to carry it like that.
+		if err := reader.getError(); err != nil {
+			return err
 		}
 		count, err := r.set.successor.CarryVersions(batch)
 		carriedCount, batch, batchBytes = carriedCount+count, nil, 0
 		return errors.Join(err, ctx.Err())
 	}
-	var paths []string
-	for _, tables := range r.indexes {
-		paths = append(paths, tables.Path)
-	}
-	purgeTimeLimit, err := readPurgeTimeLimit(fileSystem, paths)
+	purgeTimeLimit, err := readPurgeTimeLimit(reader.Layers.FS, reader.IndexPaths)
 	if err != nil {
-		return 0, false, err
+		return 0, skipped, err
 	}
-	layers := layout.Directory{FS: fileSystem, Path: r.directory.Join(layout.LayerDirectoryName)}
-	hasSkippedDamage, readError := state.VisitIntactVersions(layers, paths, r.set.successor.FindContent, func(version state.IntactVersion) bool {
+	skipped, readError := state.VisitIntactVersions(reader.IntactSource, func(version state.IntactVersion) bool {
 		// A superseded value that awaits its collection can outlast every other trace of a purged key.
 		if version.HasLostEntry && version.Version.Time < purgeTimeLimit {
 			return true
@@ -187,7 +206,8 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, has
 	if err = errors.Join(err, readError); err == nil {
 		err = commitBatch()
 	}
-	return carriedCount, hasSkippedDamage, err
+	r.isIndexUnreadable = r.isIndexUnreadable || reader.log.hasBadSector
+	return carriedCount, skipped, err
 }
 
 // readPurgeTimeLimit returns the greatest intact time limit of the purges that the indexes at paths have merged.

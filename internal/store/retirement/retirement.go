@@ -59,6 +59,8 @@ type Successor interface {
 	RecordLoss(carriedCount int) error
 	// HasReissuedOrphans reports whether an earlier release has written its own orphans again.
 	HasReissuedOrphans() bool
+	// HasAdoptedLayer reports whether a value of the successor may be in the layer file name.
+	HasAdoptedLayer(name string) bool
 	IsOwnWrite(content *block.Block) bool
 	AreMerged(refs []block.Ref) (bool, error)
 	// HasRoom reports whether the free space stays ample after byteCount more bytes.
@@ -76,6 +78,7 @@ type Set struct {
 
 	// These mirror stores, so that their readers never wait for a step.
 	isEmpty, isUncarried, hasUnmerged atomic.Bool
+	leftoverLayerNames                atomic.Pointer[[]string]
 
 	// mutex guards these, and is held during a step. It is taken before every lock of the successor.
 	mutex   sync.Mutex
@@ -106,6 +109,11 @@ func Open(root layout.Directory, generation uint64, record *Record, successor Su
 }
 
 func (s *Set) publish() {
+	var layerNames []string
+	if len(s.stores) > 0 && s.stores[0].isLeftover {
+		layerNames = s.stores[0].layerNames
+	}
+	s.leftoverLayerNames.Store(&layerNames)
 	s.isEmpty.Store(len(s.stores) == 0)
 	s.isUncarried.Store(slices.ContainsFunc(s.stores, (*retiredStore).needsCarry))
 	s.hasUnmerged.Store(slices.ContainsFunc(s.stores, func(retired *retiredStore) bool {

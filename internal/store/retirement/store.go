@@ -27,6 +27,8 @@ type retiredStore struct {
 	entries []string
 	files   []*logFile
 	indexes []layout.Directory
+	// layerNames are the layer files that indexes have adopted.
+	layerNames []string
 	// logStart is the first log position that this run has read.
 	logStart uint64
 	// hasUnlistedFiles says that the listing of a directory has failed.
@@ -39,6 +41,8 @@ type retiredStore struct {
 	isIndexSafe, isIndexUnreadable bool
 	// isWhole says that the successor has every block. isCarried says that it has the effects of all that was readable.
 	isWhole, isCarried bool
+	// isLayerLossReported says that this run has reported the unreadable layer values of a leftover.
+	isLayerLossReported bool
 }
 
 // listFiles starts again from the content of the disk.
@@ -78,6 +82,7 @@ func (r *retiredStore) listFiles() error {
 	if r.generation > 0 {
 		r.entries = append(r.entries, ".")
 	}
+	err = errors.Join(err, r.listLayerFiles())
 	r.hasUnlistedFiles = r.hasUnlistedFiles || err != nil
 	return err
 }
@@ -254,9 +259,9 @@ func (r *retiredStore) isReinstatable() bool {
 	return !r.isLeftover && r.set.successor.LatestEnd() == 0 && r.set.record.MayReinstate(r.generation)
 }
 
-// removeSafeLogFiles keeps what a start needs to repeat checkWhole and restoreStaged.
+// removeSafeLogFiles keeps what a start needs to repeat checkWhole and restoreStaged, and the bases of the edits in layer files.
 func (r *retiredStore) removeSafeLogFiles() (err error) {
-	if r.isReinstatable() {
+	if r.isReinstatable() || r.mayNeedLoggedBases() {
 		return nil
 	}
 	var lastPack *logFile
@@ -304,6 +309,8 @@ func (r *retiredStore) removeSafeFiles() (err error) {
 		})
 		if directories := r.listStateDirectories(); len(r.indexes) == 0 && len(directories) > 0 {
 			err = errors.Join(err, directories[0].RemoveAll())
+		} else if len(r.indexes) == 0 && r.isLeftover {
+			err = errors.Join(err, r.removeLeftoverLayers())
 		}
 	}
 	if err = errors.Join(err, r.removeSafeLogFiles()); err != nil || len(r.indexes)+len(r.files) > 0 || r.hasStagedCopies() || r.hasUnlistedFiles {
@@ -329,7 +336,7 @@ func (r *retiredStore) listStateDirectories() []layout.Directory {
 	if !slices.Contains(r.entries, layout.LayerDirectoryName) {
 		return r.indexes
 	}
-	return append(slices.Clone(r.indexes), r.directory.GetChild(layout.LayerDirectoryName))
+	return append(slices.Clone(r.indexes), r.getLayerDirectory())
 }
 
 // measureFiles omits the files that it cannot list or inspect.

@@ -95,22 +95,35 @@ func readUnnamedVersions(fileSystem vfs.FS, directories []string) (hashes []uint
 	return hashes, entries.Close()
 }
 
-// VisitIntactVersions calls visit, in the order of keys and versions, for each version of the closed indexes in directories whose value
+// IntactSource is the closed indexes of a retired store, and the other locations of their values.
+type IntactSource struct {
+	IndexPaths []string
+	// Layers has the layer files. Its file system also reads the indexes.
+	Layers layout.Directory
+	// FindContent reads a version from the successor, and ReadLogged an entry from the retired log.
+	FindContent func(KeyVersion) (Content, error)
+	ReadLogged  func(Entry) (Content, error)
+}
+
+// SkippedDamage says what VisitIntactVersions could not read.
+type SkippedDamage struct {
+	HasEntries, HasValues, HasLayerValues bool
+}
+
+// VisitIntactVersions calls visit, in the order of keys and versions, for each version of source whose value
 // is intact and which no intact entry or name supersedes, until visit returns false. It omits the markers of purges.
-// findBase supplies the base of an edit in layerDirectory that the indexes lack, since it was still in the log.
-func VisitIntactVersions(layerDirectory layout.Directory, directories []string, findBase func(KeyVersion) (Content, error),
-	visit func(IntactVersion) bool,
-) (hasSkippedDamage bool, err error) {
-	unnamed, err := readUnnamedVersions(layerDirectory.FS, directories)
+func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (skipped SkippedDamage, err error) {
+	fileSystem, directories := source.Layers.FS, source.IndexPaths
+	unnamed, err := readUnnamedVersions(fileSystem, directories)
 	if err != nil {
-		return false, err
+		return skipped, err
 	}
-	set, err := layerset.OpenIntact(layerDirectory, directories)
+	set, err := layerset.OpenIntact(source.Layers, directories)
 	if err != nil {
-		return false, err
+		return skipped, err
 	}
 	defer set.Close()
-	fileSystem, layers := layerDirectory.FS, intactLayers{reader: set.NewReader(), findBase: findBase}
+	layers := intactLayers{reader: set.NewReader(), source: source}
 	defer layers.reader.Close()
 	if !set.IsEmpty() {
 		layers.values = index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})
@@ -134,7 +147,7 @@ func VisitIntactVersions(layerDirectory layout.Directory, directories []string, 
 		hasContent := usesValue
 		if !usesValue && version.Reference != "" && !isSuperseded {
 			hasContent = layers.readContent(&version)
-			hasSkippedDamage = hasSkippedDamage || !hasContent
+			skipped.HasLayerValues = skipped.HasLayerValues || !hasContent
 		}
 		// Without its entry, an empty value may be that of a tombstone.
 		if isIntact := version.Deleted || hasContent && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
@@ -153,13 +166,14 @@ func VisitIntactVersions(layerDirectory layout.Directory, directories []string, 
 			hasValue = values.Next()
 		}
 	}
-	return hasSkippedDamage || entries.HasSkippedDamage || values.HasSkippedDamage, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
+	skipped.HasEntries, skipped.HasValues = entries.HasSkippedDamage, values.HasSkippedDamage
+	return skipped, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
 }
 
 // intactLayers reads the values that a closed index has left in layer files, in ascending order of keys.
 type intactLayers struct {
-	reader   *layerset.Reader
-	findBase func(KeyVersion) (Content, error)
+	reader *layerset.Reader
+	source IntactSource
 	// values is at the first value after bases, unless isAtEnd. It is nil if there is no file.
 	values  *index.IntactIterator
 	isAtEnd bool
@@ -182,13 +196,22 @@ func (l *intactLayers) readBase(key []byte, base layerset.Base) ([]byte, error) 
 	if encoded, found := l.bases[base.Version]; found {
 		return DecodeContent(encoded).Value, nil
 	}
-	content, err := l.findBase(KeyVersion{key, base.Version})
+	content, err := l.source.FindContent(KeyVersion{key, base.Version})
+	if entry := makeBaseEntry(base); err != nil && !entry.IsInstalled() {
+		content, err = l.source.ReadLogged(entry)
+	}
 	return content.Value, err
 }
 
 // readContent sets the content of version, and reports whether it could.
 func (l *intactLayers) readContent(version *IntactVersion) bool {
 	var err error
+	// The successor usually has the version, and a base in the retired log costs the read of a whole pack.
+	if base, hasBase := version.Reference.GetBase(); hasBase && base.Operation != InstalledOperation {
+		if version.Content, err = l.source.FindContent(KeyVersion{version.Key, version.Version}); err == nil {
+			return true
+		}
+	}
 	version.Author, version.Value, err = l.reader.Read(version.Key, version.Version, version.Reference,
 		func(base layerset.Base) ([]byte, error) { return l.readBase(version.Key, base) })
 	return err == nil
