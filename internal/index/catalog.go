@@ -103,9 +103,14 @@ func openCatalog(options Options, format pebble.FormatMajorVersion) (*catalogFS,
 	if copied, _ := c.readCatalog(catalogCopyName); !slices.Equal(copied, c.latest) {
 		_ = c.saveCopy() // A failing disk must not prevent a start, and the next save tries again.
 	}
+	return c, c.loadManifest()
+}
+
+// loadManifest gives Pebble the files that latest describes.
+func (c *catalogFS) loadManifest() error {
 	reader := codec.NewReader(c.latest[crc32.Size:])
 	savedFormat, manifestName := pebble.FormatMajorVersion(reader.Uint()), string(reader.Bytes())
-	return c, errors.Join(fileutil.WriteFile(c.MemFS, c.PathJoin(pebbleDirectory, manifestName), reader.Rest()),
+	return errors.Join(fileutil.WriteFile(c.MemFS, c.PathJoin(pebbleDirectory, manifestName), reader.Rest()),
 		c.setMarker("manifest", manifestName), c.setMarker("format-version", savedFormat.String()))
 }
 

@@ -86,8 +86,10 @@ type Machine struct {
 type recovery struct {
 	// startedAt and updatedAt are the times of the first and the last Update.
 	startedAt, updatedAt time.Time
-	catchUp              catchUp
-	wait                 wait
+	// waitStartedAt is the time at which the last PhaseWaiting began.
+	waitStartedAt time.Time
+	catchUp       catchUp
+	wait          wait
 	// ownBlocksOnPeers is from the last Input.
 	ownBlocksOnPeers uint64
 }
@@ -149,6 +151,28 @@ func (m *Machine) ForceReady() { m.config.ForceReady = m.config.ForceReady || m.
 
 // GetShownHeads returns the value of Record.ShownHeads for a running device.
 func (m *Machine) GetShownHeads() []block.Ref { return m.shownHeads }
+
+// ListStrandedHeads returns the shown heads if the catch-up has not brought them, every relay is ready and has nothing further,
+// and only tablets that do not answer are awaited. Otherwise it returns nil.
+func (m *Machine) ListStrandedHeads() []block.Ref {
+	if m.phase != PhaseWaiting || m.hasShownHeads || m.ownBlocksOnPeers > 0 || m.updatedAt.Sub(m.waitStartedAt) < contactTimeout || m.CountUnmergedHeads() > 0 {
+		return nil
+	}
+	isPendingRelay := func(d *awaitedDevice) bool {
+		return d.IsRelay && (d.progress != ProgressReached || d.State != StateReady)
+	}
+	if len(m.wait.listDevices(isPendingRelay)) > 0 || len(m.wait.listDevices(func(d *awaitedDevice) bool { return d.IsRelay })) == 0 {
+		return nil
+	}
+	return m.shownHeads
+}
+
+// ReplaceShownHeads takes merged heads whose history has the effects of every block up to the result of ListStrandedHeads.
+func (m *Machine) ReplaceShownHeads(heads []block.Ref) {
+	if m.hasShownHeads = true; m.shownHeads != nil && limitHeads(heads) != nil {
+		m.shownHeads = heads
+	}
+}
 
 // ObserveMark takes a peer's mark of this device. If that proves a rollback, a ready machine starts to recover.
 func (m *Machine) ObserveMark(mark Mark) {
@@ -308,6 +332,9 @@ func (m *Machine) Update(input Input) (sourceQuestions []Question, request Reque
 	if sourceQuestions = m.catchUp.update(input, m.table.owner, &m.tags); m.needsWait() {
 		m.wait.update(m.table, m.incarnationID, input.CheckHeads, &m.tags)
 		request = m.wait.takeRequest(input, m.table.rows)
+	}
+	if m.phase != PhaseWaiting {
+		m.waitStartedAt = input.Now
 	}
 	m.phase = m.computePhase(input)
 	return sourceQuestions, request

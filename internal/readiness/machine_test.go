@@ -272,3 +272,17 @@ func TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries(t *testing.T) {
 		}
 	}
 }
+
+func TestShownHeadsAreStrandedOnlyOnceEveryRelayHasAnswered(t *testing.T) {
+	d := newTestDevice(t, false, Config{StartCount: 1, Record: Record{Mark: servedMark, ShownHeads: []block.Ref{{ID: block.ID{1}}}}})
+	d.connectRelay("near", ProgressReached)
+	d.RecordRelays([]string{"near", "far"}, nil)
+	if d.expectAfter(time.Minute, PhaseWaiting, "far"); d.ListStrandedHeads() != nil {
+		t.Errorf("ListStrandedHeads = %v while a relay is awaited, expected nil", d.ListStrandedHeads())
+	}
+	carriedHeads := []block.Ref{{ID: block.ID{2}}}
+	if d.ReplaceShownHeads(carriedHeads); !slices.Equal(d.GetShownHeads(), carriedHeads) {
+		t.Errorf("GetShownHeads = %v, expected %v", d.GetShownHeads(), carriedHeads)
+	}
+	d.expectAfter(time.Second, PhaseReady)
+}

@@ -53,8 +53,6 @@ func (s *Store) HoldsLayerFile(name string) bool {
 	return s.layers.Holds(name) || s.retired.HoldsLayerFile(name)
 }
 
-func (s *successor) HasAdoptedLayer(name string) bool { return s.layers.Holds(name) }
-
 func (s *Store) reportLayerDamage(name string, err error) {
 	s.options.Logger.Warn("a layer file is damaged, and its unreadable values will be fetched again", "file", name, "error", err)
 }

@@ -134,6 +134,21 @@ func (s *successor) ExtendJournal(last block.Ref) {
 	}
 }
 
+func (s *successor) HasAdoptedLayer(name string) bool { return s.layers.Holds(name) }
+
+func (s *successor) GetPurgeTimeLimit() uint64 { return s.View().Purges.Claims.GetTimeLimit() }
+
+func (s *successor) HasEffect(key []byte, entry Entry) bool {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	entries, err := s.state.FindCommittedEntries(key)
+	if err != nil || slices.ContainsFunc(entries, func(live Entry) bool { return live.Version == entry.Version }) {
+		return err == nil
+	}
+	isSuperseded, err := s.IsSuperseded(key, entry.Version, cmp.Or(entry.Origin, entry.Dot))
+	return isSuperseded && err == nil
+}
+
 func (s *successor) HasRoom(byteCount int64) bool {
 	return s.MeasureSpace().Subtract(byteCount).GetLevel() == SpaceAmple
 }

@@ -105,9 +105,19 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 	needsAncestor := r.store.HasUnmergedBlocks()
 	r.mutex.Lock()
 	hasCaughtUp := r.hasCaughtUp() || r.State() == StateReady && !needsAncestor
+	var strandedHeads []block.Ref
+	if !r.isDownloading() {
+		strandedHeads = r.readiness.machine.ListStrandedHeads()
+	}
 	r.mutex.Unlock()
-	if view := r.store.View(); err == nil && hasCaughtUp && view.End > 0 && !view.IsSweeping && len(r.store.ListUndecided()) == 0 {
-		if err = r.store.CarryRetired(ctx, now); errors.Is(err, store.ErrUndecided) {
+	if view := r.store.View(); err == nil && view.End > 0 && !view.IsSweeping && len(r.store.ListUndecided()) == 0 {
+		if hasCaughtUp {
+			retired.ReleaseProof()
+			err = r.store.CarryRetired(ctx, now)
+		} else if strandedHeads != nil && retired.ProveComplete(ctx, now, strandedHeads) {
+			err = r.restoreShownState(ctx, now)
+		}
+		if errors.Is(err, store.ErrUndecided) {
 			sendSignal(r.tickRequests) // The tick sends the query.
 		}
 	}
@@ -115,6 +125,20 @@ func (r *Replica) maintainRetired(ctx context.Context, now time.Time) (more bool
 		sendSignal(r.tickRequests)
 	}
 	return false, err
+}
+
+// restoreShownState ends the wait for absent tablets by the carry of a retired store that has all that this device has shown. It takes the mutex itself.
+func (r *Replica) restoreShownState(ctx context.Context, now time.Time) error {
+	if err := r.store.CarryRetired(ctx, now); err != nil || r.store.NeedsCarry() {
+		return err
+	}
+	r.mutex.Lock()
+	r.readiness.machine.ReplaceShownHeads(store.ListRefs(r.store.View().Heads))
+	r.mutex.Unlock()
+	r.saveRecord(now)
+	r.store.Retired().ReleaseProof()
+	sendSignal(r.tickRequests)
+	return nil
 }
 
 // hasCaughtUp reports whether no further ancestor of a retired block is expected. It needs Replica.mutex.

@@ -100,7 +100,7 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	entry, hasSkippedDamage := r.set.record.getEntry(r.generation), skipped != state.SkippedDamage{}
+	entry, hasSkippedDamage := r.set.record.getEntry(r.generation), skipped.MayHideVersions()
 	areHolesMerged, err := successor.AreMerged(slices.DeleteFunc(slices.Clone(entry.heads), func(head block.Ref) bool { return head == block.Ref{} }))
 	hasUnmerged := slices.ContainsFunc(r.files, (*logFile).hasUnmerged)
 	// A successor with a hole cannot look up a head of format 1. A later head or a block of the log descends from it, and stands for it.
@@ -111,7 +111,7 @@ func (r *retiredStore) carry(ctx context.Context) error {
 	}
 	// An unmerged block has lost an ancestor, unless that is in a hole, whose effects the index has supplied.
 	isLoss := areHolesMerged && hasUnmerged && (entry.hasHeads || len(r.indexes) == 0 || hasSkippedDamage) || !areDottedHeadsMerged && (hasSkippedDamage || len(r.indexes) == 0)
-	if isLoss && !r.isLeftover && !entry.wasCarried && err == nil {
+	if isLoss && !r.isComplete && !r.isLeftover && !entry.wasCarried && err == nil {
 		err = successor.RecordLoss(blockCount)
 	}
 	if r.isLeftover && skipped.HasLayerValues && err == nil {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -51,6 +52,10 @@ type Successor interface {
 	CarryVersions(versions []state.IntactVersion) (carriedCount int, err error)
 	// FindContent reads a version that is live or whose block is stored.
 	FindContent(version state.KeyVersion) (state.Content, error)
+	// HasEffect reports whether the version of entry is live or superseded.
+	HasEffect(key []byte, entry state.Entry) bool
+	// GetPurgeTimeLimit returns the greatest time limit of the merged purges.
+	GetPurgeTimeLimit() uint64
 	// CarryJournal is Carry for the unmerged blocks of the journal, durably.
 	CarryJournal() error
 	// AddPrunedIDs durably records that the merged blocks include ids.
@@ -81,9 +86,10 @@ type Set struct {
 	leftoverLayerNames                atomic.Pointer[[]string]
 
 	// mutex guards these, and is held during a step. It is taken before every lock of the successor.
-	mutex   sync.Mutex
-	stores  []*retiredStore
-	rereads recovery.RereadSchedule
+	mutex      sync.Mutex
+	stores     []*retiredStore
+	rereads    recovery.RereadSchedule
+	proofRetry backoff.Backoff
 	// isProvisional says that the successor has only retired blocks, and that its owner has not recorded the consequences yet.
 	isProvisional bool
 

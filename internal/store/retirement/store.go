@@ -41,6 +41,8 @@ type retiredStore struct {
 	isIndexSafe, isIndexUnreadable bool
 	// isWhole says that the successor has every block. isCarried says that it has the effects of all that was readable.
 	isWhole, isCarried bool
+	// isComplete is the result of Set.ProveComplete, and isProofNeeded keeps the files for it.
+	isComplete, isProofNeeded bool
 	// isLayerLossReported says that this run has reported the unreadable layer values of a leftover.
 	isLayerLossReported bool
 }
@@ -261,7 +263,7 @@ func (r *retiredStore) isReinstatable() bool {
 
 // removeSafeLogFiles keeps what a start needs to repeat checkWhole and restoreStaged, and the bases of the edits in layer files.
 func (r *retiredStore) removeSafeLogFiles() (err error) {
-	if r.isReinstatable() || r.mayNeedLoggedBases() {
+	if r.isReinstatable() || r.isProofNeeded || r.mayNeedLoggedBases() {
 		return nil
 	}
 	var lastPack *logFile
@@ -290,7 +292,7 @@ func (r *retiredStore) removeSafeLogFiles() (err error) {
 
 // removeSafeFiles removes the indexes first, since their staged packs are valid only with the segments.
 func (r *retiredStore) removeSafeFiles() (err error) {
-	if r.isReinstatable() {
+	if r.isReinstatable() || r.isProofNeeded {
 		return nil
 	}
 	if r.set.isProvisional {

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/names"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -52,6 +53,22 @@ func VisitIntactPrunedIDs(directory layout.Directory, end uint64, visit func(blo
 		err = errors.Join(err, entries.Close())
 	}
 	return err
+}
+
+// HasIntactCounts reports whether the closed index in directory counts at least counts[writer] blocks of each writer. Its entries then include their effects.
+func HasIntactCounts(directory layout.Directory, counts map[block.Writer]uint64) bool {
+	missing := make(map[string]block.Writer, len(counts))
+	for writer := range counts {
+		missing[causal.Merged.MakeKey(writer)] = writer
+	}
+	entries := index.NewIntactIterator(directory.FS, []string{directory.Path}, []byte(causal.Merged))
+	for len(missing) > 0 && entries.Next() {
+		writer, isMissing := missing[string(entries.Key)]
+		if isMissing && slices.ContainsFunc(entries.AllValues, func(value []byte) bool { return causal.DecodeEntry(writer, value).Count >= counts[writer] }) {
+			delete(missing, string(entries.Key))
+		}
+	}
+	return entries.Close() == nil && len(missing) == 0
 }
 
 // IntactVersion is a version in a closed index.
@@ -103,12 +120,17 @@ type IntactSource struct {
 	// FindContent reads a version from the successor, and ReadLogged an entry from the retired log.
 	FindContent func(KeyVersion) (Content, error)
 	ReadLogged  func(Entry) (Content, error)
+	// OnOmitted, unless it is nil, is called for each live entry that is omitted since it has no value here, or is the marker of a purge.
+	OnOmitted func(key []byte, entry Entry)
 }
 
 // SkippedDamage says what VisitIntactVersions could not read.
 type SkippedDamage struct {
-	HasEntries, HasValues, HasLayerValues bool
+	HasEntries, HasValues, HasLayerValues, HasNames bool
 }
+
+// MayHideVersions reports whether a version may be omitted.
+func (d SkippedDamage) MayHideVersions() bool { return d.HasEntries || d.HasValues || d.HasLayerValues }
 
 // VisitIntactVersions calls visit, in the order of keys and versions, for each version of source whose value
 // is intact and which no intact entry or name supersedes, until visit returns false. It omits the markers of purges.
@@ -158,6 +180,8 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 			if !isUncollected && !version.Names.Contains(name) {
 				more = visit(version)
 			}
+		} else if usesEntry && !entries.IsDeleted && source.OnOmitted != nil {
+			source.OnOmitted(version.Key, version.Entry)
 		}
 		if usesEntry {
 			hasEntry = entries.Next()
@@ -166,7 +190,7 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 			hasValue = values.Next()
 		}
 	}
-	skipped.HasEntries, skipped.HasValues = entries.HasSkippedDamage, values.HasSkippedDamage
+	skipped.HasEntries, skipped.HasValues, skipped.HasNames = entries.HasSkippedDamage, values.HasSkippedDamage, names.iterator.HasSkippedDamage
 	return skipped, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
 }
 
