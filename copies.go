@@ -72,10 +72,6 @@ func (c *copyCheck) pollBlocks() bool {
 
 func (c *copyCheck) waitForAttachments(ctx context.Context) (hasWaited bool, err error) {
 	n, service := c.node, c.run.Attachments
-	rights := n.statements.Set.GetRights(n.describeSelf(), n.name)
-	if rights.IsLeavingReader {
-		return false, nil // Its peers answer only queries for blocks.
-	}
 	ctx, cancel := c.run.DeriveContext(ctx)
 	defer cancel()
 	if c.attachments != nil {
@@ -87,7 +83,7 @@ func (c *copyCheck) waitForAttachments(ctx context.Context) (hasWaited bool, err
 		}
 	}
 	hadPins := service.HasPins()
-	c.attachments, err = service.NewCopyCheck(ctx, !n.isRelay() && rights.Access == statement.AccessRead && !rights.MayUpload())
+	c.attachments, err = service.NewCopyCheck(ctx, !n.isRelay() && !n.statements.Set.GetRights(n.describeSelf(), n.name).MayUpload())
 	return err == nil && (hadPins || !c.attachments.IsEmpty()), err
 }
 

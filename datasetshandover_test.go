@@ -210,3 +210,33 @@ func TestReturningTabletAwaitsTheRelayThatItHasReadFrom(t *testing.T) {
 	requireNoError(t, north.WaitUntilReady(newTestContext(t)))
 	requireValue(t, north, "key", "completed")
 }
+
+func TestLeavingReaderKeepsAnAttachmentThatTheRelayHasLost(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	catalogue, photo := fleet.createDataset("catalogue", relay), makePhoto(1, 300_000)
+	putPhoto(t, catalogue, "photo", photo)
+	readers := map[string]*dagkv.Node{}
+	for _, name := range []string{"early", "late"} {
+		readers[name] = fleet.openReady(name, identity.RoleTablet, relay)
+		fleet.addGrant(relay, name, "catalogue:read")
+		expectPhoto(t, waitForDataset(t, readers[name], "catalogue"), "photo", photo)
+	}
+	fleet.addGrant(relay, "early")
+	fleet.waitForErasure("early", "catalogue")
+
+	waitForPinnedBytes(t, catalogue, 0, 0)
+	requireNoError(t, errors.Join(relay.Close(), os.RemoveAll(filepath.Join(fleet.getDatasetDirectory("relay", "catalogue"), "attachments"))))
+	grant := fleet.signGrants(makeGrant("late"))
+	requireNoError(t, readers["late"].AddStatement(grant))
+	relay = fleet.open("relay", identity.RoleRelay)
+	requireNoError(t, relay.AddStatement(grant))
+	readers["late"].NotifyNetworkChanged()
+	expectLeavingToLast(t, readers["late"], "catalogue:leaving default:write")
+
+	fleet.addGrant(relay, "late", "catalogue")
+	waitForDatasets(t, readers["late"], "catalogue:write default:write")
+	fleet.addGrant(relay, "late")
+	fleet.waitForErasure("late", "catalogue")
+	expectPhoto(t, waitForDataset(t, relay, "catalogue"), "photo", photo)
+}

@@ -118,8 +118,8 @@ func (n *Node) Status() Status {
 		status.Health.Action = "This device has no grant for the dataset, and keeps it since it may have the only copy of writes. " +
 			"Grant it write access until it is current; it erases the dataset when that grant ends."
 	case rights.IsLeavingReader && status.Health.Code == HealthUploadOnly:
-		status.Health.Action = "This device is leaving the dataset, and keeps it until a relay has all its blocks. " +
-			"If that lasts, it may have the last copy of writes: grant it write access until it is current."
+		status.Health.Action = "This device is leaving the dataset, and keeps it until the relays have all its blocks and attachments. " +
+			"If that lasts while they are running, it may have the last copy: grant it write access until it is current."
 	case rights.IsLeaving() && (status.Health.Code == HealthUploadOnly || status.Health.Code == HealthCurrent):
 		status.Health.Action = "This device is leaving the dataset, which waits until two relays have its writes, or the only one. " +
 			"If that lasts, start the dataset's other relays, or revoke those that are gone for good."

@@ -72,7 +72,7 @@ groups:
         expr: dagkv_pruned_blocks > 0 and on (instance) dagkv_info{role="relay"}
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has every value, but not all history. If another relay has it, start this one on an empty directory. Ignore this with --retention-bytes."
+          summary: "{{ $labels.instance }} has every value, but not all history. If another relay has it, start this one on an empty directory once dagkv status --until-current succeeds on it. Ignore this with --retention-bytes."
 
       # 15,000 blocks are one minute of the fleet's peak write rate.
       - alert: DagkvFallingBehind

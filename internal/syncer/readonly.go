@@ -38,6 +38,8 @@ func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled boo
 		return true, nil
 	case *wire.Hello, *wire.Ping, *wire.Pong, *wire.Route, *wire.Rows, *wire.Mark, *wire.HeadsRequest:
 		return false, nil
+	case *wire.AttachmentQuery, *wire.AttachmentAnswer:
+		return false, nil // A reader that is leaving asks about its cache, and these carry no content.
 	case *wire.Query:
 		return s.peer.IsLeavingReader && m.Predicate != wire.PredicateMerged && m.Predicate != wire.PredicateOnTwoRelays, nil
 	}

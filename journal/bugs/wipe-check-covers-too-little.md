@@ -22,11 +22,10 @@ The only relay fails with `unavailable` for a referenced file that no connected 
 The first version asked for the second relay only through the first. That never ends between relays that are not connected to each other, or that run the previous release, so two direct answers count too.
 
 **Other places.** `force-ready` without a dataset covered only `default`, and now covers all. A leaving tablet did not download, so the deletion that ends a damaged pin never reached it; it now downloads while it has one.
+A leaving reader erased its cache unasked, since its peers answered only queries for blocks. They now answer those for attachments too.
 
 **Cost.** The check waits while all relays of a dataset but one are down, and on a tablet that reaches a relay only through other tablets. That includes a background sync of `mobile`, which ends by its timeout.
 It takes one more round trip with two relays, and a tablet sends about 40 B per cached file in each round. A dataset's only relay scans its values once, and cannot pass with attachments that no peer has. No format or message has changed.
 
-**Not fixed.** A leaving reader does not ask about its cached attachments, since its peers answer only queries for blocks.
-
-**Tests.** copies_test.go, `TestCopyCheckCountsTwoRelaysThatAreNotConnectedToEachOther`, `until_current_endpoint_ignores_other_datasets`, `until_current_ignores_unpinned_attachment`, `until_current_passes_on_only_relay_with_attachments`,
+**Tests.** copies_test.go, `TestLeavingReaderKeepsAnAttachmentThatTheRelayHasLost`, `TestCopyCheckCountsTwoRelaysThatAreNotConnectedToEachOther`, `until_current_endpoint_ignores_other_datasets`, `until_current_ignores_unpinned_attachment`, `until_current_passes_on_only_relay_with_attachments`,
 `until_current_fails_on_new_granted_tablet`, `mobile_until_current_omits_granted_dataset`, `force_ready_skips_other_datasets`. `damaged_photo_blocks_leaving` also passes by a repair from the duplicate, so `TestLeavingDownloadsTheDeletionOfADamagedAttachment` damages both.
