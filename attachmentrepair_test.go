@@ -55,6 +55,8 @@ func TestRelayReportsDamagedAndLostAttachmentsUntilTheirKeysAreDeleted(t *testin
 	relay, damaged, lost := fleet.openReady("relay", identity.RoleRelay), makePhoto(1, 200_000), makePhoto(2, 200_000)
 	putPhoto(t, relay, "damaged", damaged)
 	putPhoto(t, relay, "lost", lost)
+	// A file that is absent at the first scan would fail the backups.
+	expectVerifyProblem(t, relay, "")
 	putValue(t, relay, "on its way", `"dagkv-attachment:`+files.ComputeRef([]byte("absent")).String()+`"`)
 	expectVerifyProblem(t, relay, "")
 	requireNoError(t, relay.Backup(t.Context(), io.Discard))

@@ -19,9 +19,12 @@ const backupCopyTimeout = time.Minute
 
 // LinkCheckedFiles adds what a backup needs to the subdirectories of links: the pinned files, and on a relay all the others. It hashes each one.
 // An earlier backup may have the last copy of a file. So the error wraps files.ErrDamaged while a referenced one is damaged or lost,
-// and files.ErrUnavailable while a relay lacks what a connected relay has.
+// and files.ErrUnavailable while a relay lacks what a connected relay has, or what it may have had on an earlier disk.
 func (s *Service) LinkCheckedFiles(ctx context.Context, links layout.Directory) error {
 	s.findLostPins()
+	if _, err := s.detectUse(ctx); err != nil {
+		return err
+	}
 	if err := s.refreshRecord(ctx, true); err != nil {
 		return err
 	}
@@ -59,10 +62,14 @@ func (s *Service) LinkCheckedFiles(ctx context.Context, links layout.Directory) 
 	return s.linkRepairedFiles(omitted, links)
 }
 
-// checkRecord fails if a referenced file is damaged or lost.
+// checkRecord fails if a referenced file is damaged or lost, or may be lost.
 func (s *Service) checkRecord() error {
 	for _, file := range s.copyRecord() {
-		if file.State != StateAbsent {
+		if file.State == StateUnknown {
+			return fmt.Errorf("%w: the attachment %s has been missing since this relay was set up, restored or upgraded, so an earlier backup may have its last copy; "+
+				"connect its device, copy it from that backup into attachments/, or delete the keys that refer to it", files.ErrUnavailable, file.Ref)
+		}
+		if file.State.wasStored() {
 			return fmt.Errorf("%w: the attachment %s is damaged or lost, and not yet repaired; run dagkv verify", files.ErrDamaged, file.Ref)
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Service) followLog() (err error) {
 			s.record.renewNumber(ref)
 			s.mutex.Unlock()
 			// The inventory omits a marked file.
-			if s.checkFile(ref, false); wasMarked && s.Has(ref) {
+			if s.checkFile(ref, StateAbsent); wasMarked && s.Has(ref) {
 				s.mutex.Lock()
 				s.recordStored(ref)
 				s.mutex.Unlock()
@@ -162,7 +162,13 @@ func (s *Service) checkReferenced(referenced map[files.Ref]bool, entries []files
 	}
 	var isChanged bool
 	for ref := range referenced {
-		isChanged = s.ctx.Err() == nil && s.checkFile(ref, saved.stored[ref] || saved.missing[ref].State > StateAbsent) || isChanged
+		state := StateAbsent
+		if saved.stored[ref] || saved.missing[ref].State.wasStored() {
+			state = StateLost
+		} else if !saved.stored[scanMarker] {
+			state = StateUnknown
+		}
+		isChanged = s.ctx.Err() == nil && s.checkFile(ref, state) || isChanged
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -19,13 +19,16 @@ import (
 
 // The inventory is the durable form of the record. That of a relay also lists the stored files, so that it can tell a lost one from one that is on its way.
 // It is a sequence of entries with a checksum each, of which the last one for a file counts. Each pass appends the changes, and each scan compacts it.
-// Only Open, the maintenance task and Close use it. Its loss only makes lost files count as absent, and damage unknown until the next read.
+// Only Open, the maintenance task and Close use it. Its loss only gives lost files StateUnknown, and damage unknown until the next read.
 const (
 	// inventoryFileName is in the directory of the pinned files, so that it outlasts that of the others.
 	inventoryFileName = "INVENTORY"
 	// An entry has the ID, the size, the Unix time of MissingFile.Since, the state and a CRC-32.
 	inventoryEntryBytes = sha256.Size + 4 + 8 + 1 + crc32.Size
 )
+
+// scanMarker is no valid file. A relay's inventory lists it as stored once a scan has compared all references with the disk.
+var scanMarker files.Ref
 
 func compareRefs(a, b files.Ref) int { return bytes.Compare(a.ID[:], b.ID[:]) }
 
@@ -132,6 +135,9 @@ func (s *Service) dropSavedChanges(byteCount int) {
 // compactInventory replaces saved, unless nothing has changed. entries is a listing of the stores that includes the first savedBytes of record.unsaved.
 func (s *Service) compactInventory(saved inventory, entries []files.Entry, savedBytes int) error {
 	var content []byte
+	if s.config.IsRelay {
+		content = appendInventoryEntry(nil, MissingFile{Ref: scanMarker})
+	}
 	s.mutex.Lock()
 	for _, entry := range entries {
 		if s.config.IsRelay && !entry.IsPartial && !s.collector.isMarked(entry.Ref) && !s.record.contains(entry.Ref) {

@@ -10,8 +10,12 @@ import (
 	"github.com/norvane/dagkv/internal/files"
 )
 
-// maxAbsence is how long a relay awaits a referenced file without a warning. Its tablet may be off for a weekend.
-const maxAbsence = 72 * time.Hour
+const (
+	// maxAbsence is how long a relay awaits a referenced file without a warning. Its tablet may be off for a weekend.
+	maxAbsence = 72 * time.Hour
+	// maxUnknownAbsence replaces it for StateUnknown.
+	maxUnknownAbsence = 10 * time.Minute
+)
 
 // State says why a file is missing. Its values are saved.
 type State uint8
@@ -24,8 +28,12 @@ const (
 	StateLost
 	// StateDamaged is that of a file that has failed a read.
 	StateDamaged
+	// StateUnknown is that of a file that was absent at the first scan of this directory. It may have been lost with an earlier disk.
+	StateUnknown
 	stateCount
 )
+
+func (s State) wasStored() bool { return s == StateLost || s == StateDamaged }
 
 // MissingFile is a referenced file that this node should have, and has had no intact copy of since Since.
 type MissingFile struct {
@@ -36,7 +44,7 @@ type MissingFile struct {
 
 // isOverdue reports an absence that no upload is likely to end.
 func (f MissingFile) isOverdue(now time.Time) bool {
-	return f.State == StateAbsent && now.Sub(f.Since) >= maxAbsence
+	return f.State == StateAbsent && now.Sub(f.Since) >= maxAbsence || f.State == StateUnknown && now.Sub(f.Since) >= maxUnknownAbsence
 }
 
 // record has the missing files: on a relay all that a value refers to and the damaged ones, and on a tablet the damaged pins.
@@ -128,16 +136,19 @@ func (s *Service) isDamaged(ref files.Ref) bool {
 	return s.pinned.IsDamaged(ref) || s.unpinned.IsDamaged(ref)
 }
 
-// checkFile updates the entry of a file that this node should have, and reports a new or changed one. wasStored tells a lost file from an absent one.
+// checkFile updates the entry of a file that this node should have, and reports a new or changed one. absentState is that of a file that is not on the disk, unless the entry knows more.
 // Only the maintenance task calls it.
-func (s *Service) checkFile(ref files.Ref, wasStored bool) (isChanged bool) {
+func (s *Service) checkFile(ref files.Ref, absentState State) (isChanged bool) {
 	if !s.Has(ref) {
 		s.mutex.Lock()
-		state := StateAbsent
-		if s.isDamaged(ref) {
+		state := absentState
+		switch previous := s.record.entries[ref].State; {
+		case s.isDamaged(ref):
 			state = StateDamaged
-		} else if wasStored || s.record.entries[ref].State > StateAbsent {
+		case previous.wasStored():
 			state = StateLost
+		case previous != stateStored && absentState != StateLost:
+			state = previous
 		}
 		isChanged = s.record.setState(ref, state, time.Now())
 		s.mutex.Unlock()
@@ -171,7 +182,7 @@ func (s *Service) recordDamage() {
 	}
 	var isChanged bool
 	for _, ref := range damaged {
-		isChanged = s.checkFile(ref, true) || isChanged
+		isChanged = s.checkFile(ref, StateLost) || isChanged
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -49,6 +50,7 @@ func TestInventoryKeepsTheTimeOfAnAbsenceAndSkipsDamagedEntries(t *testing.T) {
 	host := &referringHost{testHost{disk: vfs.NewMem()}, []files.Ref{overdue, recent, lost}}
 	content := appendInventoryEntry(nil, MissingFile{Ref: recent})
 	content[0] ^= 1
+	content = appendInventoryEntry(content, MissingFile{Ref: scanMarker})
 	content = appendInventoryEntry(content, MissingFile{overdue, StateAbsent, time.Now().Add(-maxAbsence)})
 	content = append(appendInventoryEntry(content, MissingFile{Ref: lost}), "torn"...)
 	requireNoError(t, errors.Join(host.disk.MkdirAll("pinned", 0o700), fileutil.WriteFile(host.disk, "pinned/"+inventoryFileName, content)))
@@ -65,6 +67,22 @@ func TestInventoryKeepsTheTimeOfAnAbsenceAndSkipsDamagedEntries(t *testing.T) {
 		requireNoError(t, err)
 		if status := s.GetStatus(); states[overdue] != StateAbsent || states[recent] != StateAbsent || states[lost] != StateLost || status.LostCount != 2 || problemCount != 2 {
 			t.Errorf("the record is %v, the status %+v, and Verify has found %d problems", missing, status, problemCount)
+		}
+		s.Close()
+	}
+}
+
+func TestFileThatIsAbsentAtTheFirstScanFailsBackupsUntilItsReferenceEnds(t *testing.T) {
+	early, late := files.ComputeRef([]byte("early")), files.ComputeRef([]byte("late"))
+	disk := vfs.NewMem()
+	for _, refs := range [][]files.Ref{{early}, {early, late}, {late}} {
+		s := openRelay(t, &referringHost{testHost{disk: disk}, refs}, 0)
+		var expected error
+		if slices.Contains(refs, early) {
+			expected = files.ErrUnavailable
+		}
+		if err := s.LinkCheckedFiles(t.Context(), layout.Directory{FS: disk, Path: "links"}); !errors.Is(err, expected) {
+			t.Errorf("with references to %v the backup has returned %v, expected %v", refs, err, expected)
 		}
 		s.Close()
 	}

@@ -113,7 +113,7 @@ type Status struct {
 	PinnedBytes, UnreplicatedBytes int64
 	// DamagedCount counts the files, pinned or not, that have failed a read and are not yet repaired, unless a scan has found no reference.
 	DamagedCount int
-	// MissingCount counts the referenced files that a relay does not have. LostCount counts those that it has had, or has awaited for maxAbsence.
+	// MissingCount counts the referenced files that a relay does not have. LostCount counts those that it has had, and the overdue ones.
 	MissingCount, LostCount int
 	// IsDiskFull says that a relay has recently had no room for a file.
 	IsDiskFull bool
@@ -195,7 +195,8 @@ func (s *Service) GetStatus() Status {
 		return s.collector.isMarked(ref) && s.pins[ref] == nil
 	}))
 	counts := &s.record.counts
-	status.MissingCount, status.LostCount = counts[StateAbsent]+counts[StateLost], min(s.record.overdueCount, counts[StateAbsent])+counts[StateLost]
+	awaitedCount := counts[StateAbsent] + counts[StateUnknown]
+	status.MissingCount, status.LostCount = awaitedCount+counts[StateLost], min(s.record.overdueCount, awaitedCount)+counts[StateLost]
 	status.IsDiskFull = s.config.IsRelay && time.Since(s.refusedAt) < diskFullDuration
 	status.IsErasureOverdue = !s.collector.overdueAt.IsZero() && time.Now().After(s.collector.overdueAt)
 	return status

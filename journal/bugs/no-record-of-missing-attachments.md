@@ -13,7 +13,7 @@ A log position in place of that list was rejected: a snapshot brings references 
 **Other places.** A pinned file that vanished or was truncated blocked its upload silently, and now counts as damaged. A file with trailing bytes passed `Verify`.
 The end of a mark was saved only at the next scan, so a restart could shorten the 30 days of a file that was deleted twice.
 
-**Limit.** A wiped relay cannot tell a file that is lost everywhere from one on an offline tablet. It warns of both after 3 days, and neither fails its backups.
+**Limit.** A wiped relay cannot tell a file that is lost everywhere from one on an offline tablet. It [refuses backups](backup-of-refilled-relay-drops-attachments.md) for both.
 
 **Cost.** 49 bytes on disk per attachment, at most one more fsync a second, and a stat per referenced file in each scan. While a file is lost or damaged, scans repeat in up to 5% of the time. Earlier releases ignore the new file.
 
