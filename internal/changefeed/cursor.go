@@ -16,6 +16,12 @@ import (
 
 const changeCursorPrefix = "c1"
 
+// The last number of a cursor, if it has one, is one of these. The required heads follow the second.
+const suffixReset, suffixRequiredHeads = 1, 2
+
+// stampedValuesBit shares a number with reportedEnd, so that the fourth release ignores it as the end of a hole of another log.
+const stampedValuesBit = 1 << 62
+
 // changeCursor is the heads of the blocks that a change feed has passed. Those are closed
 // under ancestors, so the heads name them on every replica, whatever the order of its log.
 type changeCursor struct {
@@ -26,6 +32,13 @@ type changeCursor struct {
 	reportedEnd uint64
 	// needsReset says that the consumer's keys may differ from those of the passed blocks, so that only a reset corrects them.
 	needsReset bool
+	// hasStampedValues says that the consumer has received a patch, so that a later write may alter a merge that it holds.
+	hasStampedValues bool
+	// requiredHeads cover the later blocks on which the lines before the cursor depend. If one is lost, only a reset corrects those lines.
+	// The slice is replaced, never modified.
+	requiredHeads []block.Ref
+	// requiredEnd is the length of a prefix of this node's log that requiredHeads cover. It is not part of the text.
+	requiredEnd uint64
 }
 
 func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
@@ -39,16 +52,27 @@ func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
 	encoded, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, changeCursorPrefix))
 	reader, areDotsValid := codec.NewReader(encoded), true
 	reader.Fill(cursor.dataset[:])
-	for range reader.Count(reader.Len()) {
-		var id block.ID
-		reader.Fill(id[:])
-		cursor.heads[id] = block.ReadDot(reader)
-		areDotsValid = areDotsValid && cursor.heads[id].IsValid()
+	readHeads := func() (heads []block.Ref) {
+		for range reader.Count(reader.Len()) {
+			var head block.Ref
+			reader.Fill(head.ID[:])
+			head.Dot = block.ReadDot(reader)
+			heads, areDotsValid = append(heads, head), areDotsValid && head.Dot.IsValid()
+		}
+		return heads
+	}
+	for _, head := range readHeads() {
+		cursor.heads[head.ID] = head.Dot
 	}
 	if reader.Len() > 0 {
-		cursor.reportedEnd = reader.Uint()
+		number := reader.Uint()
+		cursor.reportedEnd, cursor.hasStampedValues = number&^stampedValuesBit, number&stampedValuesBit != 0
 	}
-	cursor.needsReset = reader.Len() > 0
+	if reader.Len() > 0 {
+		if cursor.needsReset = reader.Uint() == suffixReset; !cursor.needsReset {
+			cursor.requiredHeads = readHeads()
+		}
+	}
 	// Only a well-formed text is reproduced.
 	if !areDotsValid || cursor.String() != text {
 		return cursor, fmt.Errorf("%w: %.64q is not a cursor of the change feed", api.ErrInvalid, text)
@@ -60,16 +84,34 @@ func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
 }
 
 func (c *changeCursor) String() string {
-	encoded := codec.AppendUints(c.dataset[:], uint64(len(c.heads)))
-	for _, head := range c.listHeads() {
-		encoded = head.Dot.Append(append(encoded, head.ID[:]...))
+	encoded, number := appendHeads(c.dataset[:], c.listHeads()), c.reportedEnd
+	if c.hasStampedValues {
+		number |= stampedValuesBit
 	}
-	if c.needsReset {
-		encoded = codec.AppendUints(encoded, c.reportedEnd, 1)
-	} else if c.reportedEnd > 0 {
-		encoded = codec.AppendUints(encoded, c.reportedEnd)
+	switch {
+	case c.needsReset:
+		encoded = codec.AppendUints(encoded, number, suffixReset)
+	case len(c.requiredHeads) > 0:
+		encoded = appendHeads(codec.AppendUints(encoded, number, suffixRequiredHeads), c.requiredHeads)
+	case number > 0:
+		encoded = codec.AppendUints(encoded, number)
 	}
 	return changeCursorPrefix + base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+func appendHeads(encoded []byte, heads []block.Ref) []byte {
+	encoded = codec.AppendUints(encoded, uint64(len(heads)))
+	for _, head := range heads {
+		encoded = head.Dot.Append(append(encoded, head.ID[:]...))
+	}
+	return encoded
+}
+
+// requirePrefix makes c require the log up to position end, which view includes.
+func (c *changeCursor) requirePrefix(view *store.View, end uint64) {
+	if end > c.requiredEnd {
+		c.requiredHeads, c.requiredEnd = block.ListRefs(store.ListLinks(view.Heads)), view.End
+	}
 }
 
 func (c *changeCursor) listHeads() []block.Ref {
@@ -87,6 +129,9 @@ func (c *changeCursor) moveToEnd(view *store.View) {
 	for _, head := range view.Heads {
 		c.heads[head.Hash.ID()] = head.Dot
 	}
+	if c.requiredEnd <= view.End {
+		c.requiredHeads, c.requiredEnd = nil, view.End
+	}
 	c.reportedEnd = 0
 	if hole, found := view.FindNextHole(view.End - 1); found && hole.EndsWithoutHead() {
 		c.reportedEnd = hole.End
@@ -94,7 +139,9 @@ func (c *changeCursor) moveToEnd(view *store.View) {
 }
 
 func (c *changeCursor) clone() changeCursor {
-	return changeCursor{c.dataset, maps.Clone(c.heads), c.reportedEnd, c.needsReset}
+	clone := *c
+	clone.heads = maps.Clone(c.heads)
+	return clone
 }
 
 // advance adds the block at index of source, whose parents c must cover.

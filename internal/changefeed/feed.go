@@ -129,9 +129,11 @@ type changeFeed struct {
 	traversal  *dag.Traversal
 	blockCount int
 	cursorTime time.Time
-	// hasStampedValues says that the feed has reported a patch.
-	hasStampedValues bool
-	merges           keyvalue.ReportedMerges
+	// passedEnd is the log position after the block that is being reported, or 0 for a filled block or a gap.
+	passedEnd uint64
+	// coveredRepeats is not modified after the start.
+	coveredRepeats versionSet
+	merges         keyvalue.ReportedMerges
 }
 
 func (f *changeFeed) resolveCursor(ctx context.Context) error {
@@ -157,6 +159,9 @@ func (f *changeFeed) resolveCursor(ctx context.Context) error {
 			return fmt.Errorf("this node has not merged all blocks before the cursor: %w", err)
 		}
 	}
+	if err := f.waitForRequiredHeads(waitContext); err != nil {
+		return fmt.Errorf("this node has not merged all blocks on which the lines before the cursor depend: %w", err)
+	}
 	if err := f.startTraversal(ctx); err != nil || !f.traversal.HasIncompleteHole() {
 		return err
 	}
@@ -174,6 +179,9 @@ func (f *changeFeed) startTraversal(ctx context.Context) error {
 	err := f.repeatAfterPrune(ctx, func() error {
 		return f.useStore(ctx, func() (err error) {
 			f.traversal, err = dag.ResumeTraversal(f.run.Store, f.cursor.listHeads(), f.cursor.reportedEnd)
+			if err == nil {
+				f.coveredRepeats, err = f.listCoveredRepeats(ctx)
+			}
 			return err
 		})
 	})
@@ -215,6 +223,35 @@ func (f *changeFeed) waitForHead(ctx context.Context, head block.Ref) error {
 		if ctx.Err() != nil {
 			return err
 		}
+	}
+}
+
+// waitForRequiredHeads schedules a reset if a required head is lost and the consumer accepts gaps.
+func (f *changeFeed) waitForRequiredHeads(ctx context.Context) error {
+	for _, head := range f.cursor.requiredHeads {
+		if err := f.waitForHead(ctx, head); errors.Is(err, errCursorBlockLost) && f.options.Gaps {
+			f.cursor.needsReset, f.cursor.requiredHeads = true, nil
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireLiveVersions records in the cursor that a line depends on live, the present versions of a key.
+func (f *changeFeed) requireLiveVersions(live []store.Entry) {
+	view, end := f.run.Store.View(), uint64(0)
+	if len(live) == 0 {
+		end = view.End // Some later block has purged the key.
+	}
+	for _, entry := range live {
+		if end = max(end, entry.Position+1); entry.IsInstalled() {
+			end = max(end, view.Horizon.End)
+		}
+	}
+	if end > f.passedEnd {
+		f.cursor.requirePrefix(view, end)
 	}
 }
 
@@ -314,17 +351,25 @@ func (f *changeFeed) streamPack(ctx context.Context, visit dag.Visit) error {
 		if f.isAtLimit() {
 			return nil
 		}
+		if f.passedEnd = source.First + uint64(index) + 1; store.IsFilledPosition(source.First) {
+			f.passedEnd = 0
+		}
 		change, err := f.makeChange(source, index)
 		if err != nil {
 			return err
 		}
-		if change.Block != "" {
-			if err := f.yieldChange(ctx, change); err != nil {
-				return err
-			}
+		if change.Block == "" {
+			f.cursor.advance(source, index)
+			continue
+		}
+		isYielded, err := f.yieldChange(ctx, change)
+		if isYielded {
+			f.cursor.advance(source, index)
 			f.blockCount++
 		}
-		f.cursor.advance(source, index)
+		if err != nil {
+			return err
+		}
 	}
 	return f.repeatCursor(backlogCursorInterval)
 }
@@ -344,7 +389,7 @@ func (f *changeFeed) yieldCursor() error {
 	return nil
 }
 
-// makeChange omits the operations of a carrier or its original whose versions this replica had before.
+// makeChange omits the operations of a carrier or its original whose versions this replica had before, or the consumer has had from another replica.
 func (f *changeFeed) makeChange(source *store.LogPack, index int) (change Change, err error) {
 	content, hash, isNew := &source.Blocks[index], &source.Hashes()[index], func(int) bool { return true }
 	if f.run.Store.MayRepeatVersions(content) {
@@ -360,9 +405,13 @@ func (f *changeFeed) makeChange(source *store.LogPack, index int) (change Change
 		if operation.Purged || !isNew(i) || !bytes.HasPrefix(operation.Key, f.prefix) {
 			continue
 		}
+		version := content.GetVersion(i, hash)
+		if f.coveredRepeats.contains(operation.Key, version) {
+			continue
+		}
 		converted := ChangeOperation{
 			Key: string(operation.Key), Value: keyvalue.CopyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value}),
-			Deleted: operation.Deleted, Version: api.Version(content.GetVersion(i, hash).String()), Supersedes: formatVersions(operation.Supersedes),
+			Deleted: operation.Deleted, Version: api.Version(version.String()), Supersedes: formatVersions(operation.Supersedes),
 		}
 		change.Operations = append(change.Operations, converted)
 	}

@@ -102,6 +102,7 @@ func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.
 		scope.hasMarkers, scope.isReset = false, true
 	}
 	line, lineBytes, hasLine := Change{Gap: true, Reset: scope.isReset}, 0, false
+	f.passedEnd = 0
 	for lastKey := []byte{}; lastKey != nil; {
 		var versions []gapVersion
 		if err := f.useStore(ctx, func() (err error) {
@@ -110,9 +111,11 @@ func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.
 		}); err != nil {
 			return err
 		}
+		f.requirePresent()
 		for _, version := range versions {
 			size, err := f.addGapVersion(ctx, &line, version)
 			if errors.Is(err, store.ErrPruned) {
+				f.requirePresent()
 				continue
 			} else if err != nil {
 				return err
@@ -122,7 +125,7 @@ func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.
 			}
 			// An error may end the gap from here on, when the consumer has discarded its keys, or has received its first ones.
 			f.cursor.needsReset = !scope.hasMarkers
-			if err := f.yieldChange(ctx, line); err != nil {
+			if _, err := f.yieldChange(ctx, line); err != nil {
 				return err
 			}
 			line, lineBytes, hasLine = Change{Gap: true}, 0, true
@@ -130,13 +133,19 @@ func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.
 	}
 	if lineBytes > 0 || !hasLine {
 		f.cursor.needsReset = !scope.hasMarkers
-		if err := f.yieldChange(ctx, line); err != nil {
+		if _, err := f.yieldChange(ctx, line); err != nil {
 			return err
 		}
 	}
 	f.cursor.needsReset = false
 	f.blockCount++
 	return nil
+}
+
+// requirePresent records in the cursor that a gap omits the versions that any merged block has superseded.
+func (f *changeFeed) requirePresent() {
+	view := f.run.Store.View()
+	f.cursor.requirePrefix(view, view.End)
 }
 
 // listGapVersions examines one page of the keys that follow after. lastKey is nil after the last page.
@@ -170,7 +179,15 @@ func (f *changeFeed) listGapVersions(scope gapScope, after []byte) (versions []g
 				continue
 			}
 			if !hole.Contains(entry.Position) && (!entry.IsInstalled() || entry.Position != hole.Stamp) {
-				continue
+				// A later carrier may have moved a version out of hole, and its line omits that version.
+				if entry.Position < hole.End {
+					continue
+				}
+				if isMoved, err := f.run.Store.IsRepeatOfUnstored(key, entry); err != nil {
+					return nil, nil, err
+				} else if !isMoved {
+					continue
+				}
 			}
 			position, isFilled, err := f.run.Store.FindFilledPosition(entry.Version)
 			if err != nil {

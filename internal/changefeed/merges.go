@@ -18,17 +18,59 @@ type changedDocument struct {
 	version api.Version
 }
 
+// maxBufferedMergeBytes limits the merges that are read before the line of their block.
+const maxBufferedMergeBytes = 1 << 20
+
 // yieldChange yields a block or a part of a gap without its stamps, and then the merges that it has altered.
-func (f *changeFeed) yieldChange(ctx context.Context, change Change) error {
-	var changed []changedDocument
+// It reads those first, so that an error precedes the line. If isYielded, the next cursor must cover change even after an error.
+func (f *changeFeed) yieldChange(ctx context.Context, change Change) (isYielded bool, err error) {
+	changed, err := f.listChangedDocuments(ctx, change)
+	if err != nil {
+		return false, err
+	}
+	lines, changed, err := f.readMergeLines(ctx, changed)
+	if err != nil {
+		return false, err
+	}
+	for lines = slices.Insert(lines, 0, change); len(lines) > 0; {
+		for _, line := range lines {
+			if !f.yield(line, nil) {
+				return true, ErrIterationStopped
+			}
+		}
+		// No cursor lies between a block and its merges, so a cancellation waits for them.
+		if lines, changed, err = f.readMergeLines(context.WithoutCancel(ctx), changed); err != nil {
+			f.cursor.needsReset = true
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+// readMergeLines reads the merges of a prefix of changed, up to maxBufferedMergeBytes. It returns no line only if remaining is empty.
+func (f *changeFeed) readMergeLines(ctx context.Context, changed []changedDocument) (lines []Change, remaining []changedDocument, err error) {
+	for size := 0; len(changed) > 0 && size < maxBufferedMergeBytes; changed = changed[1:] {
+		merge, err := f.readMerge(ctx, changed[0])
+		if err != nil {
+			return nil, nil, err
+		}
+		if merge != nil {
+			lines, size = append(lines, Change{Merged: true, Operations: []ChangeOperation{*merge}}), size+len(merge.Key)+len(merge.Value)
+		}
+	}
+	return lines, changed, nil
+}
+
+// listChangedDocuments also removes the stamps from the values of change.
+func (f *changeFeed) listChangedDocuments(ctx context.Context, change Change) (changed []changedDocument, err error) {
 	for i := 0; i < len(change.Operations) && !f.options.Raw; i++ {
 		operation := &change.Operations[i]
 		isStamped, err := f.removeStamps(ctx, operation)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		// A put or a delete alters a merge if it supersedes a patch, and loses to another one.
-		mayLose := (change.Gap || len(operation.Supersedes) > 0) && (f.hasStampedValues || f.options.Since != "")
+		mayLose := (change.Gap || len(operation.Supersedes) > 0) && (f.cursor.hasStampedValues || f.options.Since != "")
 		if isStamped || mayLose {
 			changed = append(changed, changedDocument{operation.Key, operation.Version})
 		}
@@ -36,22 +78,10 @@ func (f *changeFeed) yieldChange(ctx context.Context, change Change) error {
 	for i := 0; i < len(change.Purges) && !f.options.Raw; i++ {
 		changed = append(changed, changedDocument{key: change.Purges[i].Key})
 		if _, err := f.removeStamps(ctx, change.Purges[i].Winner); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if !f.yield(change, nil) {
-		return ErrIterationStopped
-	}
-	for _, candidate := range changed {
-		merge, err := f.readMerge(ctx, candidate)
-		if err != nil {
-			return err
-		}
-		if merge != nil && !f.yield(Change{Merged: true, Operations: []ChangeOperation{*merge}}, nil) {
-			return ErrIterationStopped
-		}
-	}
-	return nil
+	return changed, nil
 }
 
 // removeStamps accepts a nil operation.
@@ -62,7 +92,7 @@ func (f *changeFeed) removeStamps(ctx context.Context, operation *ChangeOperatio
 	parseValue := func() error {
 		var parsed document.Document
 		if isStamped = keyvalue.ParseStamped(&parsed, operation.Value); isStamped {
-			operation.Value, f.hasStampedValues = parsed.EncodeValue(), true
+			operation.Value, f.cursor.hasStampedValues = parsed.EncodeValue(), true
 		}
 		return nil
 	}
@@ -85,6 +115,12 @@ func (f *changeFeed) readMerge(ctx context.Context, changed changedDocument) (me
 		return len(live) > 0 && !live[0].Deleted && (isLive || changed.version == "")
 	}
 	var live []store.Entry
+	// The absence of a line depends on the present versions too.
+	defer func() {
+		if err == nil && f.cursor.hasStampedValues && (len(live) > 0 || changed.version != "") {
+			f.requireLiveVersions(live)
+		}
+	}()
 	if err := f.useStore(ctx, func() (err error) {
 		f.run.Store.LockPositions()
 		defer f.run.Store.UnlockPositions()
@@ -94,8 +130,8 @@ func (f *changeFeed) readMerge(ctx context.Context, changed changedDocument) (me
 		return nil, err
 	}
 	err = f.table.UseDocuments(ctx, func() error {
-		return f.table.ReadVersions(key, func(live []store.Entry) error {
-			merge = nil
+		return f.table.ReadVersions(key, func(current []store.Entry) error {
+			merge, live = nil, current
 			readContent := f.table.NewContentReader(key)
 			record, err := keyvalue.MakeRawRecord(key, live, readContent)
 			if err != nil || !document.MayHaveStamps(record.Value) {
@@ -105,12 +141,13 @@ func (f *changeFeed) readMerge(ctx context.Context, changed changedDocument) (me
 			isMerged, err := keyvalue.MergeRecord(&record, new(document.Document), live, readContent)
 			if isMerged {
 				f.merges.AddMerge(changed.key, live)
-				merge, f.hasStampedValues = &ChangeOperation{Key: record.Key, Value: record.Value, Version: winnerVersion, Supersedes: []api.Version{}}, true
+				merge, f.cursor.hasStampedValues = &ChangeOperation{Key: record.Key, Value: record.Value, Version: winnerVersion, Supersedes: []api.Version{}}, true
 			}
 			return err
 		})
 	})
 	if errors.Is(err, api.ErrNotFound) {
+		live = nil
 		return nil, nil
 	}
 	return merge, err

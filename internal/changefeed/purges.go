@@ -31,6 +31,7 @@ func (f *changeFeed) makePurge(key []byte, version block.Version, supersedes []b
 	f.run.Store.LockPositions()
 	defer f.run.Store.UnlockPositions()
 	err := f.table.ReadVersions(key, func(live []store.Entry) error {
+		f.requireLiveVersions(live)
 		if purge.Winner = nil; live[0].Version.Compare(version) > 0 {
 			return nil
 		}

@@ -83,6 +83,19 @@ func (t *Traversal) Clone() *Traversal {
 	return &clone
 }
 
+// ListCoveredAhead returns the positions of the stored blocks that the heads cover, and that may follow an uncovered one.
+func (t *Traversal) ListCoveredAhead() *roaring64.Bitmap {
+	positions := t.coveredAtStart.Clone()
+	positions.RemoveRange(0, t.position)
+	view := t.log.View()
+	for _, hole := range view.Holes {
+		if filled := view.Fills.FindFill(hole).Positions; hole.End <= t.position {
+			positions.RemoveRange(filled.First, filled.End)
+		}
+	}
+	return positions
+}
+
 // HasIncompleteHole reports whether blocks that the traversal has yet to reach may be unstored.
 func (t *Traversal) HasIncompleteHole() bool {
 	view := t.log.View()

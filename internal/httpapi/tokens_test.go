@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -148,8 +149,12 @@ func TestRevocationEndsWritesAndReportsWhatIsSaved(t *testing.T) {
 	for range 2 {
 		err := <-results
 		failure, ok := errors.AsType[*client.Error](err)
-		if !ok || !errors.Is(err, client.ErrUnauthorized) {
-			t.Fatalf("a call has ended with %#v, expected ErrUnauthorized", err)
+		expected := client.ErrUnauthorized
+		if ok && failure.Version != "" {
+			expected = context.DeadlineExceeded // The put is saved, so its caller must not repeat it with a new token.
+		}
+		if !ok || !errors.Is(err, expected) || !strings.Contains(failure.Message, "revoked") {
+			t.Fatalf("a call has ended with %#v, expected %v for a revoked token", err, expected)
 		}
 		if failure.Version == "" {
 			expectEqual(t, *failure.Imported, strings.Count(api.expectStatus(200, "GET /v1/kv?prefix=imported/", "").body, "\n"))

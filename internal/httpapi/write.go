@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -189,7 +190,9 @@ func (s *Server) finishWrite(x *exchange, parameters writeParameters, result dag
 	response := protocol.NewWriteResponse(result, x.request.Method == http.MethodPost)
 	if parameters.waitsForRelay {
 		if err := s.waitWithTimeout(x, parameters.timeout, waitForRelay); err != nil {
-			failure := protocol.Errorf(err, "block %s is saved here and will replicate, but no relay has confirmed it: %s", result.Block, err)
+			// The class of err, such as closed or unauthorized, would tell the client that nothing was saved.
+			cause := cmp.Or[error](x.getInterruption(), protocol.ConvertError(err))
+			failure := protocol.Errorf(context.DeadlineExceeded, "block %s is saved here and will replicate, but no relay has confirmed it: %s", result.Block, cause)
 			failure.SetWrite(response)
 			return failure
 		}

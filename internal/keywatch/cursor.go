@@ -3,6 +3,7 @@ package keywatch
 import (
 	"encoding/base64"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/norvane/dagkv/internal/api"
@@ -22,6 +23,9 @@ type watchCursor struct {
 	holeEnd uint64
 	holeKey string
 }
+
+// voidPosition is beyond every log, so a cursor with it has expired, whatever its other fields are.
+const voidPosition = math.MaxUint64
 
 const watchCursorFormat, watchHoleFormat = "%x-%d-%d.%d-%d", "%d-%s"
 
@@ -62,7 +66,7 @@ func resolveCursor(table *keyvalue.Table, text string) (watchCursor, error) {
 		if view.Purges.Exist() {
 			return cursor, fmt.Errorf("%w: it is from an earlier release, and does not record the purges that the watch has passed", api.ErrCursorExpired)
 		}
-	} else if cursor.String() != text || cursor.holeEnd != 0 && cursor.holeEnd <= cursor.position {
+	} else if cursor.String() != text || cursor.holeEnd != 0 && cursor.holeEnd <= cursor.position && cursor.position != voidPosition {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", api.ErrInvalid, text)
 	}
 	if max(cursor.position, cursor.holeEnd) > view.End || isCursorExpired(table.Run, cursor, view) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 	"time"
 	"weak"
@@ -108,7 +107,7 @@ func (w *watcher) waitForEvent(ctx context.Context) (event api.Event, err error)
 				event, err = w.checkPurges(ctx, event.Record)
 			}
 			if errors.Is(err, errWatchPurged) {
-				w.cursor.position = math.MaxUint64 // An HTTP client learns the cause only from the refusal of its last cursor.
+				w.cursor.position = voidPosition // An HTTP client learns the cause only from the refusal of its last cursor.
 			} else if err != nil {
 				w.cursor = before // It may have passed the operation that failed.
 			}

@@ -47,11 +47,9 @@ func (s *Store) findFilledOutcomes(carrier *block.Block, position uint64) (state
 			if ComparePositions(earlier, position) >= 0 || !IsFilledPosition(earlier) && view.IsInHole(earlier) {
 				continue
 			}
-			source, err := s.ReadPack(earlier, mergelog.DecodeKeys)
-			if err != nil {
+			if isWriter, err := s.isWriterOfVersion(earlier, version); err != nil {
 				return nil, err
-			}
-			if index := earlier - source.First; source.Blocks[index].IsCarrier() || source.Hashes()[index].ID().HashPrefix() == version.HashPrefix {
+			} else if isWriter {
 				outcomes[i] = byte(state.OutcomeRepeated)
 			}
 		}
