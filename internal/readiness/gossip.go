@@ -335,6 +335,8 @@ func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
 		}
 		if report.IsConnected {
 			report.LagBlocks = t.countFleetLag(e, &report.Condition)
+		} else {
+			report.LastContact = e.limitLastContact(now, report.LastContact)
 		}
 		if e.IsRelay {
 			report.Reporter = e.Name
@@ -346,6 +348,22 @@ func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
 	})
 	slices.SortFunc(devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
 	return devices
+}
+
+// limitLastContact returns contact, or the time at which this node first found it in the future, if that is earlier.
+// The record keeps contact, since the wrong clock may be this node's.
+func (e *entry) limitLastContact(now, contact time.Time) time.Time {
+	// Round(0) selects the wall clock, which is all that a caller of ListFleet sees.
+	if !contact.Round(0).Equal(e.futureContact) {
+		if !contact.Round(0).After(now) {
+			return contact
+		}
+		e.futureContact, e.futureContactSeenAt = contact.Round(0), now
+	}
+	if limit := now.Add(-now.Sub(e.futureContactSeenAt)); limit.Before(e.futureContact) {
+		return limit
+	}
+	return contact
 }
 
 // countFleetLag returns the lag of a connected device. condition has it relative to the observing relay, which may lag itself.

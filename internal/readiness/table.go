@@ -64,6 +64,8 @@ type entry struct {
 	outranked    outrankedRun
 	// fleetCountAtReport is the result of getDelayedFleetCount at receivedAt.
 	fleetCountAtReport uint64
+	// futureContact is a LastContact that was after this node's clock at futureContactSeenAt.
+	futureContact, futureContactSeenAt time.Time
 }
 
 // SavedDevice is the encoded record in one slot. Slots are numbered from 0, without holes.
