@@ -1126,7 +1126,7 @@ components:
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}
     # Generators name a type after each parameter, response and schema, and Timeout is also a parameter.
-    Timeout: {x-go-name: TimedOut, description: The wait timed out. A write is saved locally if the error has a block., content: *errorContent}
+    Timeout: {x-go-name: TimedOut, description: The wait timed out or was ended. A write is saved locally if the error has a block., content: *errorContent}
     Failure: {description: "A failure of the node: 507 for the disk, else 500.", content: *errorContent}
 
   schemas:
@@ -1345,6 +1345,7 @@ components:
                   severity: {type: string, enum: [ok, info, warning, error]}
                   label: {type: string}
                   action: {type: string}
+                  datasets: {type: array, items: {type: string}, description: "With `dataset=*`, those that the device has connected for and has not left."}
         match_count: {type: integer, description: "The devices that match the filters, also past the limit."}
         history:
           type: array
@@ -1388,8 +1389,18 @@ components:
         attachments:
           type: array
           description: The attachments among the key itself, and the first 200 keys that start with it and a slash.
-          items: {type: object, required: [key, bytes], properties: {key: {type: string}, bytes: {type: integer}}}
-        similar_keys: {type: array, items: {type: string}, description: Up to 20 keys that start with an absent one.}
+          items:
+            type: object
+            required: [key, bytes]
+            properties:
+              key: {type: string}
+              bytes: {type: integer}
+              version: {type: string, description: "With author, only if the key has a conflict. Up to 20 of its versions are listed."}
+              author: {type: string}
+              is_conflict: {type: boolean, description: The version is not the winner.}
+        similar_keys: {type: array, items: {type: string}, description: "Up to 20 keys that start with an absent one, or else with it without its surrounding white space."}
+        has_more_similar_keys: {type: boolean}
+        other_datasets: {type: array, items: {type: string}, description: The datasets of the token in which an absent key has a value.}
     MemberText:
       type: object
       required: [path, text]
@@ -1414,6 +1425,7 @@ components:
               key: {type: string}
               authors: {type: array, description: "Those of the first 20 versions, the winner first.", items: {type: string}}
               version_count: {type: integer}
+              is_merged: {type: boolean, description: "The key is a patched document, each member of which may be from another version."}
               time: {type: string, format: date-time}
     Status:
       type: object

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -34,6 +34,8 @@ type conflictEntry struct {
 	Authors      []string  `json:"authors"`
 	VersionCount int       `json:"version_count"`
 	Time         time.Time `json:"time"`
+	// IsMerged says that the key is a patched document, each member of which may be from another version.
+	IsMerged bool `json:"is_merged,omitzero"`
 }
 
 // conflictQuery selects the conflicting keys after startAfter that contain search, which is in lower case.
@@ -95,16 +97,38 @@ func summarizeConflicts(ctx context.Context, query conflictQuery) ([]byte, error
 		if summary.Truncated = len(summary.Conflicts) == maxSummaryConflicts; summary.Truncated {
 			break
 		}
-		entry := conflictEntry{Key: record.Key}
-		for version, err := range query.node.StreamVersions(ctx, record.Key, dagkv.VersionOptions{Limit: maxSummaryAuthors}) {
-			if err != nil {
-				return nil, err
-			}
-			entry.Time, entry.Authors = cmp.Or(entry.Time, version.Time), append(entry.Authors, version.Author)
+		entry, err := describeConflict(ctx, query.node, record.Key)
+		if err != nil {
+			return nil, err
 		}
-		// One version of a document can have conflicts.
-		entry.VersionCount = max(record.ConflictCount+1, len(entry.Authors))
 		summary.Conflicts = append(summary.Conflicts, entry)
 	}
 	return protocol.Marshal(summary)
+}
+
+func describeConflict(ctx context.Context, node *dagkv.Node, key string) (conflictEntry, error) {
+	entry := conflictEntry{Key: key}
+	for version, err := range node.StreamVersions(ctx, key, dagkv.VersionOptions{Limit: maxSummaryAuthors}) {
+		if err != nil {
+			return entry, err
+		}
+		if len(entry.Authors) == 0 {
+			var winner document.Document
+			entry.Time, entry.IsMerged = version.Time, winner.Parse(version.Value, 0) == nil && winner.IsPatched()
+		}
+		entry.Authors = append(entry.Authors, version.Author)
+	}
+	if entry.VersionCount = len(entry.Authors); entry.VersionCount < maxSummaryAuthors {
+		return entry, nil
+	}
+	// Only a raw record counts versions. That of a document counts its conflicting members.
+	for record, err := range node.Conflicts(ctx, dagkv.ScanOptions{Prefix: key, Limit: 1, Raw: true}) {
+		if err != nil {
+			return entry, err
+		}
+		if record.Key == key {
+			entry.VersionCount = max(entry.VersionCount, record.ConflictCount+1)
+		}
+	}
+	return entry, nil
 }

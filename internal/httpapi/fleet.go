@@ -76,6 +76,9 @@ func (s *Server) handleFleetSummary(x *exchange) error {
 	if condition != "" && !slices.Contains(fleetview.Conditions, condition) {
 		return protocol.Errorf(dagkv.ErrInvalid, "condition %.40q is not one of %v", condition, fleetview.Conditions)
 	}
+	if condition == dagkv.ConditionLeft {
+		devices = fleetview.AssessDevices(rows) // A device that has moved has a more urgent row in its new dataset.
+	}
 	devices = fleetview.FilterDevices(devices, x.query.Get("name"), condition)
 	summary := fleetSummary{Verdict: verdict, Devices: devices, MatchCount: len(devices)}
 	// The history is that of all datasets together.

@@ -102,5 +102,20 @@ func (s *Server) handleRecordSummary(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if summary.State == recordview.StateAbsent {
+		summary.OtherDatasets = s.listDatasetsWithKey(x, summary.Key)
+	}
 	return x.writeJSON(summary)
+}
+
+// listDatasetsWithKey returns the datasets of the request's token in which key has a value. It omits those that cannot be read.
+func (s *Server) listDatasetsWithKey(x *exchange, key string) (names []string) {
+	for _, name := range s.listDatasets(x.authorization.Token) {
+		if node, err := s.node.Dataset(name); err == nil {
+			if _, err := node.Get(x.request.Context(), key); err == nil {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }

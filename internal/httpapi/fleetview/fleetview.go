@@ -25,6 +25,8 @@ type Device struct {
 	// Label names the condition for an operator. Action is empty when there is nothing to do.
 	Label  string `json:"label"`
 	Action string `json:"action,omitempty"`
+	// Datasets are those that the device has a row in and has not left. KeepMostUrgent sets them.
+	Datasets []string `json:"datasets,omitzero"`
 }
 
 var descriptions = map[dagkv.Condition]struct {
@@ -61,7 +63,7 @@ func AssessDevices(devices []dagkv.FleetDevice) []Device {
 	assessed := make([]Device, len(devices))
 	for i, device := range devices {
 		description := descriptions[device.Condition]
-		assessed[i] = Device{device, description.severity, description.label, description.action}
+		assessed[i] = Device{FleetDevice: device, Severity: description.severity, Label: description.label, Action: description.action}
 		switch {
 		case device.Condition == dagkv.ConditionFault:
 			assessed[i].Label = cmp.Or(faultLabels[device.Health], description.label)
@@ -79,24 +81,39 @@ func AssessDevices(devices []dagkv.FleetDevice) []Device {
 	return assessed
 }
 
-// KeepMostUrgent keeps one row of each device from the result of AssessDevices: that of the dataset in which its condition is worst.
+// KeepMostUrgent keeps one row of each device from the result of AssessDevices: that of the dataset in which its condition is worst,
+// and of those the one with the most unreplicated blocks, and then the greatest lag.
 // A relay without connections in only some datasets is not cut off. Any device that it lacks there has a row of its own.
 func KeepMostUrgent(rows []Device) []Device {
 	isIsolated := func(row Device) bool { return row.Condition == dagkv.ConditionRelayOffline && row.IsConnected }
-	hasConnections, isListed := map[string]bool{}, make(map[string]bool, len(rows))
+	hasConnections, datasets := map[string]bool{}, make(map[string][]string, len(rows))
 	for _, row := range rows {
+		if row.Dataset != "" && row.Condition != dagkv.ConditionLeft {
+			datasets[row.Name] = append(datasets[row.Name], row.Dataset)
+		}
 		if row.IsConnected && !isIsolated(row) {
 			hasConnections[row.Name] = true
 		}
 	}
-	return slices.DeleteFunc(rows, func(row Device) bool {
+	kept, indexes := rows[:0], make(map[string]int, len(rows))
+	for _, row := range rows {
 		if isIsolated(row) && hasConnections[row.Name] {
-			return true
+			continue
 		}
-		isRepeated := isListed[row.Name]
-		isListed[row.Name] = true
-		return isRepeated
-	})
+		row.Datasets = datasets[row.Name]
+		if index, isListed := indexes[row.Name]; !isListed {
+			slices.SortFunc(row.Datasets, compareNames)
+			indexes[row.Name], kept = len(kept), append(kept, row)
+		} else if row.Condition == kept[index].Condition && compareBacklogs(row, kept[index]) > 0 {
+			kept[index] = row
+		}
+	}
+	return kept
+}
+
+func compareBacklogs(a, b Device) int {
+	return cmp.Or(cmp.Compare(a.UnreplicatedBlocks, b.UnreplicatedBlocks), cmp.Compare(a.UnreplicatedAttachmentBytes, b.UnreplicatedAttachmentBytes),
+		cmp.Compare(a.LagBlocks, b.LagBlocks))
 }
 
 // describeWait returns the action for a wiped or restored device that waits for others.

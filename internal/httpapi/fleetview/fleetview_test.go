@@ -161,3 +161,14 @@ func TestEachDeviceHasItsWorstCondition(t *testing.T) {
 		t.Errorf("the rows are %+v, expected the tablet's only copy and a current relay", rows)
 	}
 }
+
+func TestOfflineDeviceHasTheRowOfItsGreatestLag(t *testing.T) {
+	rows := KeepMostUrgent(AssessDevices([]dagkv.FleetDevice{
+		{Dataset: "catalogue", Name: "van", Condition: dagkv.ConditionOffline, LastContact: testTime.Add(-time.Second)},
+		{Dataset: "north", Name: "van", Condition: dagkv.ConditionOffline, LastContact: testTime, LagBlocks: 178},
+		{Dataset: "south", Name: "van", Condition: dagkv.ConditionLeft, LagBlocks: 500},
+	}))
+	if len(rows) != 1 || rows[0].Dataset != "north" || rows[0].LagBlocks != 178 || !slices.Equal(rows[0].Datasets, []string{"catalogue", "north"}) {
+		t.Errorf("the rows are %+v, expected that of north, with the datasets catalogue and north", rows)
+	}
+}

@@ -68,16 +68,24 @@ func mergeLeaves(versions ...dagkv.KeyVersion) []leaf {
 	if len(versions) == 0 || versions[0].Deleted {
 		return nil
 	}
-	var merged document.Document
-	if merged.Parse(versions[0].Value, uint64(versions[0].Time.UnixMilli())) != nil {
-		return []leaf{{"", versions[0].Value}}
+	if merged := mergeVersions(versions); merged != nil {
+		return listLeaves(merged.EncodeObject())
+	}
+	return []leaf{{"", versions[0].Value}}
+}
+
+// mergeVersions returns nil unless the first of versions, which is the winner, is a document.
+func mergeVersions(versions []dagkv.KeyVersion) *document.Document {
+	merged := new(document.Document)
+	if len(versions) == 0 || merged.Parse(versions[0].Value, uint64(versions[0].Time.UnixMilli())) != nil {
+		return nil
 	}
 	for _, version := range versions[1:] {
 		if !version.Deleted {
 			_, _ = merged.Merge(version.Value, uint64(version.Time.UnixMilli())) // One that does not merge was not visible.
 		}
 	}
-	return listLeaves(merged.EncodeObject())
+	return merged
 }
 
 // Change is the edit of one member. Old is nil for a new member, and New for a removed one.

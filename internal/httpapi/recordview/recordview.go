@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/norvane/dagkv"
@@ -19,8 +20,8 @@ const (
 	maxChangeCount   = 50
 	maxConflictCount = 200
 	maxSimilarKeys   = 20
-	// maxAttachmentKeys keys are examined for attachments.
-	maxAttachmentKeys = 200
+	// maxAttachmentKeys keys are examined for attachments, and maxAttachmentVersions of each.
+	maxAttachmentKeys, maxAttachmentVersions = 200, 20
 	// maxReadVersions and maxReadBytes bound the search for superseded versions and for the authors of conflicts.
 	maxReadVersions, maxReadBytes = 2000, 64 << 20
 	// maxPageBytes bounds the values of one page of history. Those that they have superseded may take twice that.
@@ -52,14 +53,21 @@ type Summary struct {
 	IsHistoryTruncated bool `json:"is_history_truncated"`
 	// Attachments are those of the key, and of the keys that start with it and a slash.
 	Attachments []Attachment `json:"attachments"`
-	// SimilarKeys start with an absent key.
-	SimilarKeys []string `json:"similar_keys"`
+	// SimilarKeys start with an absent key, or else with that key without its surrounding white space.
+	SimilarKeys        []string `json:"similar_keys"`
+	HasMoreSimilarKeys bool     `json:"has_more_similar_keys,omitzero"`
+	// OtherDatasets have a value for a key that is absent in this one. Describe leaves them to its caller.
+	OtherDatasets []string `json:"other_datasets,omitzero"`
 }
 
-// Attachment is a key whose value is a reference.
+// Attachment is a live version whose value is a reference. Version and Author are set only if its key has a conflict.
 type Attachment struct {
-	Key       string `json:"key"`
-	SizeBytes int64  `json:"bytes"`
+	Key       string        `json:"key"`
+	SizeBytes int64         `json:"bytes"`
+	Version   dagkv.Version `json:"version,omitzero"`
+	Author    string        `json:"author,omitzero"`
+	// IsConflict says that the version is not the winner.
+	IsConflict bool `json:"is_conflict,omitzero"`
 }
 
 // Origin says which device has made an edit, and when by its clock. Author is empty if the history that was read does not tell.
@@ -113,25 +121,51 @@ func Describe(ctx context.Context, node *dagkv.Node, key string, startAfter dagk
 }
 
 func (s *Summary) findAttachments(ctx context.Context, node *dagkv.Node) error {
+	var conflictingKeys []string
 	for _, options := range []dagkv.ScanOptions{{Prefix: s.Key, Limit: 1, Raw: true}, {Prefix: s.Key + "/", Limit: maxAttachmentKeys, Raw: true}} {
 		for record, err := range node.Scan(ctx, options) {
 			if err != nil {
 				return err
 			}
-			if sizeBytes, isReference := dagkv.GetAttachmentSize(record.Value); isReference && (record.Key == s.Key) == (options.Limit == 1) {
-				s.Attachments = append(s.Attachments, Attachment{record.Key, sizeBytes})
+			if (record.Key == s.Key) != (options.Limit == 1) {
+				continue
+			}
+			if record.ConflictCount > 0 {
+				conflictingKeys = append(conflictingKeys, record.Key)
+			} else if sizeBytes, isReference := dagkv.GetAttachmentSize(record.Value); isReference {
+				s.Attachments = append(s.Attachments, Attachment{Key: record.Key, SizeBytes: sizeBytes})
 			}
 		}
 	}
+	for _, key := range conflictingKeys {
+		isConflict := false
+		for version, err := range node.StreamVersions(ctx, key, dagkv.VersionOptions{Limit: maxAttachmentVersions}) {
+			if err != nil {
+				return err
+			}
+			if sizeBytes, isReference := dagkv.GetAttachmentSize(version.Value); isReference {
+				s.Attachments = append(s.Attachments, Attachment{key, sizeBytes, version.Version, version.Author, isConflict})
+			}
+			isConflict = true
+		}
+	}
+	slices.SortStableFunc(s.Attachments, func(a, b Attachment) int { return strings.Compare(a.Key, b.Key) })
 	return nil
 }
 
 func (s *Summary) findSimilarKeys(ctx context.Context, node *dagkv.Node) error {
-	for record, err := range node.Scan(ctx, dagkv.ScanOptions{Prefix: s.Key, Limit: maxSimilarKeys}) {
-		if err != nil {
-			return err
+	for _, prefix := range slices.Compact([]string{s.Key, strings.TrimSpace(s.Key)}) {
+		if prefix == "" || len(s.SimilarKeys) > 0 {
+			break
 		}
-		s.SimilarKeys = append(s.SimilarKeys, record.Key)
+		for record, err := range node.Scan(ctx, dagkv.ScanOptions{Prefix: prefix, Limit: maxSimilarKeys + 1}) {
+			if err != nil {
+				return err
+			}
+			if s.HasMoreSimilarKeys = len(s.SimilarKeys) == maxSimilarKeys; !s.HasMoreSimilarKeys {
+				s.SimilarKeys = append(s.SimilarKeys, record.Key)
+			}
+		}
 	}
 	return nil
 }
@@ -196,6 +230,14 @@ func (s *Summary) readHistory(ctx context.Context, node *dagkv.Node, startAfter 
 	var page []dagkv.KeyVersion
 	superseded, awaited := map[dagkv.Version]dagkv.KeyVersion{}, map[dagkv.Version]bool{}
 	var readCount, readBytes, supersededBytes int
+	var attributedMembers []Member
+	if startAfter == "" {
+		attributedMembers = s.Members
+	}
+	origins, err := newOriginSearch(ctx, node, s.Key, attributedMembers)
+	if err != nil {
+		return err
+	}
 	for version, err := range node.History(ctx, s.Key, dagkv.VersionOptions{StartAfter: startAfter}) {
 		if errors.Is(err, dagkv.ErrNotFound) || errors.Is(err, dagkv.ErrCursorExpired) {
 			s.IsHistoryTruncated = s.IsHistoryTruncated || errors.Is(err, dagkv.ErrCursorExpired)
@@ -215,19 +257,15 @@ func (s *Summary) readHistory(ctx context.Context, node *dagkv.Node, startAfter 
 		} else {
 			s.NextPage = page[len(page)-1].Version
 		}
-		isAttributed := startAfter != "" || s.attributeConflicts(version)
+		origins.addVersion(version)
+		isAttributed := startAfter != "" || s.attributeConflicts(version) && origins.isDone()
 		readCount, readBytes = readCount+1, readBytes+len(version.Value)
 		if s.NextPage != "" && (isAttributed && len(awaited) == 0 || readCount >= maxReadVersions || readBytes >= maxReadBytes) {
 			break
 		}
 	}
-	canAttribute := startAfter == ""
 	for _, version := range page {
 		edit := describeEdit(version, superseded)
-		// An edit that is not compared may have set any member.
-		if canAttribute = canAttribute && edit.IsCompared; canAttribute {
-			s.attributeMembers(edit)
-		}
 		edit.Changes = slices.Clone(edit.Changes[:min(len(edit.Changes), maxChangeCount)])
 		s.History = append(s.History, edit)
 	}
@@ -251,21 +289,6 @@ func describeEdit(version dagkv.KeyVersion, superseded map[dagkv.Version]dagkv.K
 		edit.ChangeCount = len(edit.Changes)
 	}
 	return edit
-}
-
-// attributeMembers gives the origin of edit to the members without one that it has set to their present values.
-func (s *Summary) attributeMembers(edit Edit) {
-	newTexts := map[string]*string{}
-	for _, change := range edit.Changes {
-		if !change.IsConflict {
-			newTexts[change.Path] = change.New
-		}
-	}
-	for i := range s.Members {
-		if member := &s.Members[i]; member.Author == "" && newTexts[member.Path] != nil && *newTexts[member.Path] == member.Text {
-			member.Origin = edit.Origin
-		}
-	}
 }
 
 // attributeConflicts gives the author of version to the conflicts that it has written, and reports whether all now have one.

@@ -5,7 +5,7 @@
 /**
  * @template Row
  * @typedef {{title: string, className?: string, format: (row: Row) => string, getSeverity?: (row: Row) => string,
- *   activate?: (text: string) => void}} Column A column with activate shows its text as a button.
+ *   activate?: (text: string, rowIndex: number) => void}} Column A column with activate shows its text as a button.
  */
 
 /** The node's clock minus the browser's, so that ages are right when the clocks differ. */
@@ -91,7 +91,7 @@ function createTableRow(columns) {
     const { activate } = column;
     if (activate) {
       const button = cell.appendChild(createElement("button", "link"));
-      button.addEventListener("click", () => activate(button.textContent ?? ""));
+      button.addEventListener("click", () => activate(button.textContent ?? "", /** @type {HTMLTableRowElement} */ (cell.parentElement).sectionRowIndex));
     }
     return cell;
   }));

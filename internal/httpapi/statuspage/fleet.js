@@ -5,12 +5,13 @@
  * @typedef {{current: number, updating: number, offline: number, attention: number}} Counts
  * @typedef {Counts & {time: string}} FleetSample
  * @typedef {{dataset: string, name: string, role: string, version: string, is_connected: boolean, relay: string, last_contact: string, lag_blocks: number,
- *   unreplicated_blocks: number, unreplicated_attachment_bytes?: number, condition: string, severity: string, label: string, action?: string}} Device
+ *   unreplicated_blocks: number, unreplicated_attachment_bytes?: number, condition: string, severity: string, label: string, action?: string, datasets?: string[]}} Device
  * @typedef {{verdict: {severity: string, headline: string, detail: string, counts: Counts}, devices: Device[], match_count: number,
  *   history: FleetSample[]}} FleetSummary
  */
 
 const MIN_CHART_WINDOW_MS = 60000;
+const MAX_LISTED_DATASETS = 4;
 /** @type {[keyof Counts, string][]} The chart's bands, from the bottom. */
 const CHART_BANDS = [["current", "up to date"], ["updating", "updating"], ["offline", "offline or only sending"], ["attention", "needing attention"]];
 
@@ -61,13 +62,18 @@ function formatUnsentChanges(device) {
 }
 
 /** A row is that of the dataset in which the device is worst off. @param {Device} device @returns {string} */
-const formatCondition = (device) => (hasNamedDatasets() && device.severity !== "ok" ? `${device.label} (${device.dataset})` : device.label);
+const formatCondition = (device) => (hasNamedDatasets() && (device.severity !== "ok" || device.condition === "left") ? `${device.label} (${device.dataset})` : device.label);
+
+/** @param {Device} device @returns {string} */
+function formatDatasets({ datasets = [] }) {
+  return datasets.length > MAX_LISTED_DATASETS ? `${formatCount(datasets.length)} datasets` : datasets.join(", ");
+}
 
 /** @param {FleetSummary} summary */
 function renderDevices({ devices, match_count: matchCount }) {
   const isTruncated = devices.length < matchCount;
   setText("#devices .summary", matchCount === 0 ? "none matches"
-    : `${isTruncated ? `${formatCount(devices.length)} of ` : ""}${formatCount(matchCount)}, the most urgent first; a write is one save or one batch`);
+    : `${isTruncated ? `${formatCount(devices.length)} of ` : ""}${formatCount(matchCount)}${hasNamedDatasets() ? " in all datasets" : ""}, the most urgent first; a write is one save or one batch`);
   findElement("#show-all").hidden = !isTruncated;
   renderTable("#devices", [
     { title: "Device", className: "name", format: (device) => device.name },
@@ -75,6 +81,7 @@ function renderDevices({ devices, match_count: matchCount }) {
     { title: "Last heard", className: "number", format: formatLastContact },
     { title: "Writes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
     { title: "Unsent writes", className: "number", format: formatUnsentChanges },
+    { title: "Datasets", className: "muted wrap", format: formatDatasets },
     { title: "Through", className: "muted", format: (device) => (device.role === "relay" ? "is a relay" : device.relay) },
     { title: "Version", className: "muted version", format: (device) => device.version },
     { title: "What to do", className: "wrap", format: (device) => device.action ?? "" },

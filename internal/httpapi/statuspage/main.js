@@ -109,7 +109,9 @@ function showDataset() {
   samples = [];
   unsentSummary = undefined;
   conflictPageEnds = [];
+  otherConflictSearch = undefined;
   lookupCount++;
+  setText("#lookup-message", "");
   getSelection()?.removeAllRanges();
   findElement("#record").hidden = findElement("#conflicts table").hidden = true;
   for (const poller of [statusPoller, conflictPoller, unsentPoller]) shownDataset ? poller.poll() : poller.stop();
