@@ -25,8 +25,8 @@ func (n *Node) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, 
 	return n.table.Scan(ctx, options)
 }
 
-// Versions returns the live versions of key, the winner first. More than one is a conflict, which
-// the next write of the key resolves. Above MaxResultBytes it returns ErrTooLarge; StreamVersions has no limit.
+// Versions returns the live versions of key, the winner first. More than one is a conflict, unless they are patches that merge. The next put or delete
+// of the key resolves it, and a patch does only with Operation.IfVersions. Above MaxResultBytes it returns ErrTooLarge; StreamVersions has no limit.
 func (n *Node) Versions(ctx context.Context, key string) (versions []KeyVersion, err error) {
 	return n.table.Versions(ctx, key)
 }
