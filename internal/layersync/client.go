@@ -55,6 +55,8 @@ type Client struct {
 	absentTips []block.ID
 	// transfer is nil unless the plan is active.
 	transfer *transfer
+	// interruptedContents, unless it is nil, is the unfinished fetch of a discarded installation.
+	interruptedContents *ContentFetch
 	// endPosition is the length of the log when the last plan ended.
 	endPosition uint64
 	// isClean says that no other file remains.
@@ -213,7 +215,8 @@ func (c *Client) Advance(now time.Time) (result Result) {
 	if !c.isClean {
 		c.isClean = c.removeUnneededFiles() == nil
 	}
-	c.repairer.advance(now, c.config.Store, c.config.Wake)
+	c.config.Store.KeepFetchedValues(c.plan != nil)
+	c.repairer.advance(now, &c.config)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.contents = c.repairer.fetch; c.transfer != nil && c.transfer.contents != nil {
@@ -324,6 +327,7 @@ func (c *Client) closeTransfer() {
 func (c *Client) dropPlan() {
 	if c.plan != nil {
 		c.closeTransfer()
+		c.interruptedContents = nil
 		c.ended, c.plan, c.endPosition, c.isClean = c.plan, nil, c.config.Store.View().End, false
 	}
 }

@@ -72,6 +72,8 @@ type ContentFetch struct {
 	// partial starts the item of pending[0].
 	partial []byte
 	result  contentResult
+	// peers are the arguments of RecordPeer.
+	peers []RepairPeer
 }
 
 // contentResult is what a ContentFetch has received.
@@ -146,6 +148,18 @@ func (f *ContentFetch) Interrupt() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isOpen = false
+}
+
+// continueItem lets f, which has sent no request, continue the incomplete item of previous. That may be nil.
+func (f *ContentFetch) continueItem(previous *ContentFetch) {
+	if previous == nil {
+		return
+	}
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	if len(previous.pending) > 0 && previous.pending[0].Compare(f.pending[0]) == 0 {
+		f.partial = slices.Clone(previous.partial)
+	}
 }
 
 // takeResult returns the contents since its last call.

@@ -23,6 +23,8 @@ type Conditions struct {
 	IsDrained bool
 	// IsCurrent says that the node has the blocks of its upstream, and HasOtherState that it has saved a part of a download by key ranges.
 	IsCurrent, HasOtherState bool
+	// TabletLead is the number of blocks that a connected tablet can supply, or 0 unless those are most of what the relay can.
+	TabletLead uint64
 }
 
 // Status describes a catch-up by layers.
@@ -38,6 +40,8 @@ type Status struct {
 	ReceivedBytes, TotalBytes int64
 	// IsActive says that a relay continues the plan, or is awaited. IsInstalling says that all files have arrived.
 	IsActive, IsInstalling bool
+	// IsTryingTablets says that the plan is suspended for the blocks of a tablet, which may be faster.
+	IsTryingTablets bool
 }
 
 type phase uint8
@@ -79,6 +83,7 @@ type machine struct {
 	// savedBytes are those of the saved plan, which need not be the current one.
 	savedBytes int64
 	hasFiles   bool
+	trial      trial
 }
 
 func (m *machine) acceptsOffer(now time.Time) bool {
@@ -103,8 +108,9 @@ func (m *machine) update(now time.Time, conditions Conditions) (hasChanged bool)
 	if m.pausesFetches() && conditions.HasRelay && m.progress.awaitsRelay {
 		m.stallDuration += max(0, min(now.Sub(m.updatedAt), time.Second)) // A longer gap is a pause of this node.
 	}
+	isSuspended := m.trial.update(now, m.progress, m.pausesFetches() && conditions.HasRelay && m.progress.awaitsRelay, conditions.TabletLead)
 	// Without a relay, a wait as long as that for the sender of any other state precedes the blocks of other tablets.
-	isActive := m.phase != phaseNone && conditions.MayContinue && (m.isActive || conditions.MayStart) && m.failures.IsDue(now) &&
+	isActive := m.phase != phaseNone && !isSuspended && conditions.MayContinue && (m.isActive || conditions.MayStart) && m.failures.IsDue(now) &&
 		(conditions.HasRelay || now.Sub(m.progressAt) < download.SenderReturnTimeout || m.isActive && !m.progress.awaitsRelay)
 	hasChanged = isActive != m.isActive || isActive && conditions.IsDrained && !m.conditions.IsDrained
 	m.conditions, m.isActive, m.updatedAt = conditions, isActive, now
@@ -146,6 +152,6 @@ func (m *machine) end() {
 func (m *machine) getStatus() Status {
 	return Status{
 		m.phase != phaseNone, m.senderName, m.savedBytes, m.hasFiles,
-		m.progress.receivedBytes, m.progress.totalBytes, m.isActive, m.isActive && m.progress.isComplete,
+		m.progress.receivedBytes, m.progress.totalBytes, m.isActive, m.isActive && m.progress.isComplete, !m.trial.periodStart.IsZero(),
 	}
 }

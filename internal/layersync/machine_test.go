@@ -74,3 +74,26 @@ func TestOnlyARecentWholePlanDelaysTheNextOffer(t *testing.T) {
 		}
 	}
 }
+
+// The relay sends 10 kB/s of 10 MB, and a tablet has the 100,000 blocks.
+func TestSlowPlanIsSuspendedOnlyWhileATabletIsFaster(t *testing.T) {
+	for _, test := range []struct{ blocksPerSecond, expectedSeconds uint64 }{{0, 10}, {100, 10}, {4000, 25}} {
+		m, now, conditions := &machine{}, start, withSender
+		m.start(now, phaseMerging, "relay")
+		current := progress{totalBytes: 10_000_000, awaitsRelay: true}
+		conditions.TabletLead = 100_000
+		var suspendedSeconds uint64
+		for range 60 {
+			if now = now.Add(time.Second); m.pausesFetches() {
+				current.receivedBytes, current.eventCount = current.receivedBytes+10_000, current.eventCount+1
+			} else {
+				conditions.TabletLead, suspendedSeconds = conditions.TabletLead-test.blocksPerSecond, suspendedSeconds+1
+			}
+			m.recordProgress(now, current)
+			m.update(now, conditions)
+		}
+		if suspendedSeconds != test.expectedSeconds {
+			t.Errorf("at %d blocks/s the plan was suspended for %d s, expected %d s", test.blocksPerSecond, suspendedSeconds, test.expectedSeconds)
+		}
+	}
+}

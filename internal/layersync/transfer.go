@@ -72,6 +72,10 @@ func (t *transfer) close() {
 }
 
 func (t *transfer) discardInstallation() {
+	if t.contents != nil {
+		_ = t.installation.AddValues(t.contents.takeResult().contents) // The next installation requests what this has not stored.
+		t.client.interruptedContents = t.contents
+	}
 	if t.installation != nil {
 		t.installation.Discard()
 	}
@@ -215,6 +219,8 @@ func (t *transfer) fetchMissingValues() error {
 	}
 	if missing := t.installation.ListMissingValues(); t.contents == nil && len(missing) > 0 {
 		t.contents = &ContentFetch{wake: t.client.config.Wake, pending: slices.Clone(missing)}
+		t.contents.continueItem(t.client.interruptedContents)
+		t.client.interruptedContents = nil
 	}
 	return nil
 }

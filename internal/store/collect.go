@@ -29,7 +29,7 @@ const (
 // searchRetryPolicy paces the search for damaged values, which decodes a whole file, while no repair arrives or that file cannot be replaced.
 var searchRetryPolicy = backoff.Policy{Min: 15 * time.Second, Max: time.Hour}
 
-// collector schedules the collections and the search for damaged values. It belongs to FreeDeadBytes, except for damaged.
+// collector schedules the collections and the search for damaged values. It belongs to FreeDeadBytes, except for the atomics.
 type collector struct {
 	current *state.Collection
 	// snapshotCount and wasAboveLimits are of the last call. The wait after an installation starts at installedAt, and the last collection has ended at endedAt.
@@ -41,7 +41,8 @@ type collector struct {
 	searchRetry backoff.Backoff
 	hasFound    bool
 	// damaged is nil, or an ascending list that is replaced, never modified.
-	damaged atomic.Pointer[[]KeyVersion]
+	damaged            atomic.Pointer[[]KeyVersion]
+	keepsFetchedValues atomic.Bool
 }
 
 // GetLayerDirectory returns the directory into which the caller downloads layers. It need not exist.
@@ -53,15 +54,9 @@ func (s *Store) HoldsLayerFile(name string) bool {
 	return s.layers.Holds(name) || s.retired.HoldsLayerFile(name)
 }
 
-func (s *Store) reportLayerDamage(name string, err error) {
-	s.options.Logger.Warn("a layer file is damaged, and its unreadable values will be fetched again", "file", name, "error", err)
-}
-
-// CountDamagedLayers returns the number of adopted files in which a read has found damage, and which no collection has replaced yet.
-func (s *Store) CountDamagedLayers() uint64 {
-	_, damaged := s.layers.ListFiles()
-	return uint64(len(damaged))
-}
+// KeepFetchedValues postpones the collections that are not urgent while isNeeded holds.
+// They would remove the values that an interrupted installation of layers has fetched, and that the next one needs.
+func (s *Store) KeepFetchedValues(isNeeded bool) { s.collector.keepsFetchedValues.Store(isNeeded) }
 
 // ListDamagedValues returns live versions, in ascending order, whose values are unreadable since a layer file is damaged.
 // FreeDeadBytes finds them, and further ones once RepairValues has had these.
@@ -106,7 +101,7 @@ func (s *Store) searchDamagedValues(now time.Time) (more bool, err error) {
 	if c.searchStart, c.hasFound = next, c.hasFound && next != nil; len(damaged) > 0 || c.current != nil {
 		c.searchRetry.RecordFailure(now, searchRetryPolicy)
 	}
-	return len(damaged) == 0, nil
+	return true, nil // The owner requests the damaged values in its next step.
 }
 
 // collectValues does one step of a collection, if one is due.
@@ -164,7 +159,7 @@ func (s *Store) isCollectionDue(now time.Time, level SpaceLevel) (bool, error) {
 	if hasChanged && level >= SpaceLow || s.layers.HasDroppedFiles() {
 		return true, nil
 	}
-	if !hasChanged || growth < entryCount/2 && age < maxCollectionInterval && !layerset.ExceedsLimits(files) {
+	if !hasChanged || (growth < entryCount/2 || c.keepsFetchedValues.Load()) && age < maxCollectionInterval && !layerset.ExceedsLimits(files) {
 		return false, nil
 	}
 	stateBytes := s.index.MeasureUsage().TotalBytes + s.layers.MeasureFiles()

@@ -40,7 +40,7 @@ func (s *Store) CountDamaged() (count uint64) {
 func (s *Store) loadDamage() error {
 	encoded, err := s.GetSetting(damageSetting)
 	s.damage.Load(encoded)
-	return err
+	return errors.Join(err, s.loadLayerDamage())
 }
 
 // maintainDamage saves the damaged set, and moves damaged records behind the
@@ -49,13 +49,13 @@ func (s *Store) maintainDamage() error {
 	if s.state.RetrySkipped(s.damage.List()) {
 		s.background.requestValueCopy()
 	}
-	return s.damage.Save(func(encoded []byte, end uint64) error {
+	return errors.Join(s.saveLayerDamage(), s.damage.Save(func(encoded []byte, end uint64) error {
 		err := s.PutSettings(Setting{damageSetting, encoded})
 		if err == nil && end > s.state.GetCheckpointEnd() {
 			return s.Checkpoint()
 		}
 		return err
-	})
+	}))
 }
 
 // Scrub checks the next records of the log against their checksums, if that is due, and
@@ -71,14 +71,17 @@ func (s *Store) Scrub(now time.Time) error {
 	}
 	progress, err := s.scrubber.Step(s.log, Range{First: view.GetPrunedEnd(), End: view.End}, s.CountDamaged() > 0, now)
 	if progress == nil {
-		s.layerScrubber.Step(s.layers, now)
-		return err
+		return errors.Join(err, s.scrubLayers(now))
 	}
+	settings := []Setting{{scrubSetting, progress}}
 	if s.scrubber.HasEndedPass() {
-		s.layerScrubber.Start()
+		if !s.layers.IsEmpty() {
+			s.layerScrubber.Start()
+			settings = append(settings, s.makeLayerScrubSetting())
+		}
 		err = s.checkJournal(context.Background())
 	}
-	return errors.Join(err, s.PutSettings(Setting{scrubSetting, progress}))
+	return errors.Join(err, s.PutSettings(settings...))
 }
 
 // checkJournal restores the journal's damaged blocks from their copies or from the log. Its error matches ErrDamaged if a segment stays damaged.

@@ -80,7 +80,8 @@ func (in *Installation) addLayerKey(key []byte, versions []layerfile.Version) er
 		if version.IsPurged {
 			theirs.Content = &markerContent
 		} else if !m.hasLocalEntry(version.Version) {
-			isMissing = !in.locateContent(&theirs)
+			// An installation that was interrupted may have fetched the value.
+			isMissing = !in.locateContent(&theirs) && !in.store.state.HasFetchedValue(KeyVersion{Key: key, Version: version.Version})
 		}
 		previousCount := len(m.added) + len(m.revived)
 		if err := in.Add(theirs); err != nil {

@@ -12,6 +12,9 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
+// minBlockedRequestCount requests for state show that a relay has no other source, since it tries those after each refusal.
+const minBlockedRequestCount = 3
+
 // layerSession is the part of a session that a catch-up by layers uses. Replica.mutex guards it.
 type layerSession struct {
 	// mayOffer says that the running fetch allows an offer, and hasOffered that the client has accepted one.
@@ -102,7 +105,7 @@ func (s *Session) isLayerSender() bool {
 // updateLayers tells the client of the sessions, and reports whether the fetches must pause.
 func (r *Replica) updateLayers(now time.Time) (pausesFetches bool) {
 	if fetch := r.layerClient.GetContentFetch(); fetch != nil {
-		r.requestContents(fetch)
+		r.requestContents(now, fetch)
 	}
 	status := r.layerClient.GetStatus()
 	if !status.HasFiles {
@@ -110,12 +113,36 @@ func (r *Replica) updateLayers(now time.Time) (pausesFetches bool) {
 	}
 	relay, sender := r.findLayerRelay(), r.sessionsByName[status.SenderName]
 	isFree := r.snapshotClient.GetStep() == download.StepNone
-	return r.layerClient.Update(now, layersync.Conditions{
+	pausesFetches = r.layerClient.Update(now, layersync.Conditions{
 		MayStart: isFree && !r.isDownloadPaused.Load(), MayContinue: !r.isUploadOnly,
 		HasRelay: relay != nil, HasSender: sender != nil && !sender.hasFailed,
 		IsDrained: isFree && downloadHost{r}.IsDrained(now) && len(r.store.ListUndecided()) == 0,
-		IsCurrent: r.hasUpstreamBlocks(), HasOtherState: r.snapshotFiles.savedBytes.Load() > 0,
+		IsCurrent: r.hasUpstreamBlocks(), HasOtherState: r.snapshotFiles.savedBytes.Load() > 0, TabletLead: r.measureTabletLead(relay),
 	})
+	// The scheduler would prefer the upstream, which has just been measured as slow.
+	if r.layerClient.GetStatus().IsTryingTablets {
+		for _, s := range r.sessions {
+			if s.peer.IsRelay {
+				s.fetch.DelayUntil(now.Add(time.Second))
+			}
+		}
+	}
+	return pausesFetches
+}
+
+// measureTabletLead returns layersync.Conditions.TabletLead. relay may be nil.
+func (r *Replica) measureTabletLead(relay *Session) (lead uint64) {
+	if relay == nil {
+		return 0
+	}
+	view := r.store.View()
+	measureLead := func(s *Session) uint64 { return s.offer.latest.End - min(s.offer.latest.End, view.BlockCount) }
+	for _, s := range r.sessions {
+		if !s.peer.IsRelay && !s.hasFailed && s.isPeerReady() && measureLead(s) > measureLead(relay)/2 {
+			lead = max(lead, measureLead(s))
+		}
+	}
+	return lead
 }
 
 // hasUpstreamBlocks compares the root, which has no upstream, with any peer.
@@ -155,7 +182,7 @@ func (r *Replica) advanceLayers(now time.Time) (more bool) {
 func (r *Replica) CountLayerInstallations() uint64 { return r.totals.layerInstallations.Load() }
 
 // requestContents sends the next request of fetch, unless one is open. It asks a relay first, and after a failure each peer in turn.
-func (r *Replica) requestContents(fetch *layersync.ContentFetch) {
+func (r *Replica) requestContents(now time.Time, fetch *layersync.ContentFetch) {
 	s := r.findLayerRelay()
 	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(peer *Session) bool { return !peer.hasCapability(wire.CapabilityLayers) })
 	if fetch.FailureCount > 0 && len(peers) > 0 {
@@ -165,9 +192,29 @@ func (r *Replica) requestContents(fetch *layersync.ContentFetch) {
 		return
 	}
 	if request := fetch.TakeRequest(s.sender.Size.GetMessageLimit()); request != nil {
+		receiver := layersync.RepairPeer{Name: s.peer.Name, IsBlocked: s.isBlockedByDamage(now)}
+		for _, peer := range peers {
+			if peer != s && !peer.peer.IsReadOnly {
+				receiver.OtherNames = append(receiver.OtherNames, peer.peer.Name)
+			}
+		}
+		fetch.RecordPeer(receiver)
 		s.layers.contentFetch = fetch
 		s.queue(request)
 	}
+}
+
+// recordSnapshotDamage takes the mutex itself.
+func (s *Session) recordSnapshotDamage(now time.Time) {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.snapshot.damageCount, s.snapshot.damageAt = s.snapshot.damageCount+1, now
+}
+
+// isBlockedByDamage reports whether the peer is a relay that keeps requesting this node's state, and has no block that may supersede a damaged value.
+func (s *Session) isBlockedByDamage(now time.Time) bool {
+	isRequesting := s.snapshot.damageCount >= minBlockedRequestCount && now.Sub(s.snapshot.damageAt).Abs() < 2*download.MaxRetryDelay
+	return s.peer.IsRelay && isRequesting && s.offer.hasAnnouncement && s.hasMergedLatest(s.replica.store.View())
 }
 
 // handleContents takes the mutex itself.

@@ -34,6 +34,9 @@ type snapshotSession struct {
 	requestedAt time.Time
 	// refusals are those of the peer as a sender.
 	refusals download.Refusals
+	// damageCount counts the requests of the peer that damage has failed, the last one at damageAt.
+	damageCount int
+	damageAt    time.Time
 }
 
 // offersOptionalState holds only at a relay: a tablet's blocks may be the only ones, and the relays need them.
@@ -116,8 +119,13 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 	}
 	if err != nil {
 		s.replica.logger.Info("cannot serve a snapshot", "peer", s.peer.Name, "error", err)
-		if errors.Is(err, store.ErrPruned) && s.openView != nil {
+		// A correction may have removed the damaged version since the view was pinned.
+		isCorrected := s.openView != nil && s.openView.View.CorrectionCount != s.replica.store.View().CorrectionCount
+		if errors.Is(err, store.ErrPruned) && s.openView != nil || errors.Is(err, store.ErrDamaged) && isCorrected {
 			s.replica.markPinUnreadable(s.openView)
+		}
+		if errors.Is(err, store.ErrDamaged) {
+			s.recordSnapshotDamage(now)
 		}
 		s.closeSnapshot(now)
 		s.queueUnlocked(&wire.SnapshotRefused{})

@@ -6,11 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/layerfile"
 )
 
-// checkStepKeys is about 1 MB of a layer.
-const checkStepKeys = 8 << 10
+const (
+	// checkStepKeys is about 1 MB of a layer.
+	checkStepKeys = 8 << 10
+	// stepsPerSave is the most steps of a Scrubber that a restart repeats.
+	stepsPerSave = 60
+)
 
 // check is the position of a pass over all pages of the adopted files. Its zero value is the start.
 type check struct {
@@ -67,8 +72,9 @@ func (s *Set) CheckFiles(ctx context.Context) (err error) {
 // Scrubber checks the files in paced steps, to find damage while peers still have the values. It is not safe for concurrent use.
 type Scrubber struct {
 	// position is nil between passes.
-	position *check
-	lastStep time.Time
+	position  *check
+	lastStep  time.Time
+	stepCount int
 }
 
 // Start begins a pass, unless one is in progress.
@@ -78,13 +84,29 @@ func (c *Scrubber) Start() {
 	}
 }
 
-// Step checks the next pages of set, at most once a second.
-func (c *Scrubber) Step(set *Set, now time.Time) {
-	if c.position == nil || now.Sub(c.lastStep).Abs() < time.Second {
-		return
+// Encode returns the position for Resume, which is nil between passes.
+func (c *Scrubber) Encode() []byte {
+	if c.position == nil {
+		return nil
 	}
-	c.lastStep = now
+	return codec.AppendUints(nil, c.position.fileNumber, uint64(c.position.location))
+}
+
+// Resume takes a result of Encode.
+func (c *Scrubber) Resume(encoded []byte) {
+	if reader := codec.NewReader(encoded); len(encoded) > 0 {
+		c.position = &check{reader.Uint(), layerfile.Location(reader.Uint())}
+	}
+}
+
+// Step checks the next pages of set, at most once a second. It reports whether the caller should save the result of Encode.
+func (c *Scrubber) Step(set *Set, now time.Time) (needsSave bool) {
+	if c.position == nil || now.Sub(c.lastStep).Abs() < time.Second {
+		return false
+	}
+	c.lastStep, c.stepCount = now, c.stepCount+1
 	if more, _ := set.checkNextPages(c.position); !more { // The set has recorded the damage.
 		c.position = nil
 	}
+	return c.position == nil || c.stepCount%stepsPerSave == 0
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,9 @@ import (
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
+
+// ErrDestroyed is a mergelog.ErrDamaged whose cause is no read error: the bytes are wrong or absent.
+var ErrDestroyed = fmt.Errorf("%w", mergelog.ErrDamaged)
 
 // file is an adopted layer file, or one of a Merger.
 type file struct {
@@ -137,7 +141,19 @@ func (s *Set) reportFailure(f *file, err error) error {
 	if isAdopted := f.handle != nil || f.openError != nil; isAdopted && !f.isDamaged.Swap(true) {
 		s.onDamage(f.Name, err)
 	}
-	return fmt.Errorf("%w: layer file %s: %v", mergelog.ErrDamaged, f.Name, err) //nolint:errorlint // The cause must not look like a pruned value or an absent key.
+	kind := ErrDestroyed
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(errno, fs.ErrNotExist) || fileutil.IsUnreadable(err) {
+		kind = mergelog.ErrDamaged
+	}
+	return fmt.Errorf("%w: layer file %s: %v", kind, f.Name, err) //nolint:errorlint // The cause must not look like a pruned value or an absent key.
+}
+
+// MarkDamaged takes the number of a file in which an earlier run has found damage. It ignores one that is not adopted.
+func (s *Set) MarkDamaged(number uint64) {
+	_, files := s.getState()
+	if index, found := slices.BinarySearchFunc(files, number, compareNumber); found {
+		files[index].isDamaged.Store(true)
+	}
 }
 
 // publish replaces the table and the current snapshot.

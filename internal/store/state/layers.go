@@ -118,6 +118,12 @@ func (d *DB) PutValues(values []VersionContent) error {
 	return run.Commit()
 }
 
+// HasFetchedValue reports whether the index has a value that PutValues has added for version. It stays while a Merger is open.
+func (d *DB) HasFetchedValue(version KeyVersion) bool {
+	value, _ := d.index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, version.Key, version.Version)) // An unreadable one is fetched again.
+	return bytes.HasPrefix(value, fetchedPrefix)
+}
+
 // retainedValues finds the values that the copier must not remove although a block has superseded them:
 // the bases of live edits, and the versions that an installation has added after that block.
 type retainedValues struct {
