@@ -133,7 +133,7 @@ type changeFeed struct {
 	passedEnd uint64
 	// coveredRepeats is not modified after the start.
 	coveredRepeats versionSet
-	merges         keyvalue.ReportedMerges
+	merges         reportedMerges
 }
 
 func (f *changeFeed) resolveCursor(ctx context.Context) error {

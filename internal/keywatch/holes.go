@@ -100,7 +100,7 @@ func (w *watcher) readHolePage(stamp uint64) (page holePage, err error) {
 // readHoleWinner takes a key of a holePage. A marker does not name its tombstone, so a purged key can have no event.
 // One that the first hole has purged needs none: the installation has voided every cursor unless that key had no value.
 func (w *watcher) readHoleWinner(changed holeKey, stamp uint64) (api.Record, error) {
-	record, err := w.readRecord([]byte(changed.key), nil, "", func(live []store.Entry, includesLosers bool) bool {
+	record, err := w.readRecord([]byte(changed.key), nil, func(live []store.Entry, includesLosers bool) bool {
 		// A purge since the page was read is later in the log, and reports the winner that it uncovers.
 		return live[0].Position < w.cursor.holeEnd && (includesLosers || changed.hasMarker || w.isFromHole(live[0], stamp))
 	})

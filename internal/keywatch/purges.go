@@ -112,8 +112,8 @@ func (w *watcher) searchNextPack() error {
 		w.purgeSearchEnd = hole.End
 		return nil
 	}
-	slot := <-w.table.ReadBudget.WatchSlots
-	defer func() { w.table.ReadBudget.WatchSlots <- slot }()
+	slot := w.turn.acquireSlot(w.table.ReadBudget.WatchSlots)
+	defer w.turn.releaseSlot(w.table.ReadBudget.WatchSlots, slot, false)
 	source, err := w.run.Store.ReadPack(w.purgeSearchEnd, store.DecodeSharedIfLarge)
 	if errors.Is(err, store.ErrPruned) {
 		return api.ErrCursorExpired

@@ -86,8 +86,11 @@ type watcher struct {
 	sourceRange store.Range
 	// purgeSearchEnd is the position up to which cursor.purges is complete, if that is beyond the cursor.
 	purgeSearchEnd uint64
-	merges         keyvalue.ReportedMerges
-	holePage       holePage
+	turn           slotTurn
+	// lastMergeKey and lastMergeVersion are those of the last merged document that was read.
+	lastMergeKey     string
+	lastMergeVersion api.Version
+	holePage         holePage
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event api.Event, err error) {
@@ -146,8 +149,10 @@ func (w *watcher) waitForView(ctx context.Context, view *store.View) error {
 // readEvent advances through the pack or the hole at the cursor, up to position end. It returns the zero Event if it finds none there.
 // checkPurges adds the cursor.
 func (w *watcher) readEvent(end uint64) (api.Event, error) {
-	source := <-w.table.ReadBudget.WatchSlots
-	defer func() { w.table.ReadBudget.WatchSlots <- source }()
+	source := w.turn.acquireSlot(w.table.ReadBudget.WatchSlots)
+	defer func() {
+		w.turn.releaseSlot(w.table.ReadBudget.WatchSlots, source, w.sourceRange.Contains(w.cursor.position))
+	}()
 	view := w.table.Store.View()
 	if isCursorExpired(w.table.Run, w.cursor, view) {
 		return api.Event{}, api.ErrCursorExpired
@@ -184,6 +189,7 @@ func (w *watcher) loadPack() (*store.LogPack, error) {
 			return source, nil
 		}
 		depth = store.DecodeValues // The collector has freed it, so use the shared cache this time.
+		defer w.turn.start(time.Now())
 	}
 	source, err := w.table.Store.ReadPack(w.cursor.position, depth)
 	if errors.Is(err, store.ErrPruned) {
@@ -201,7 +207,7 @@ func (w *watcher) loadPack() (*store.LogPack, error) {
 func (w *watcher) readWinner(source *store.LogPack, index int) (api.Record, error) {
 	content, hash := &source.Blocks[w.cursor.position-source.First], &source.Hashes()[w.cursor.position-source.First]
 	operation, version := &content.Operations[index], api.Version(content.GetVersion(index, hash).String())
-	record, err := w.readRecord(operation.Key, source, version, func(live []store.Entry, includesLosers bool) bool {
+	record, err := w.readRecord(operation.Key, source, func(live []store.Entry, includesLosers bool) bool {
 		return w.isReported(operation, live, includesLosers)
 	})
 	if !errors.Is(err, api.ErrNotFound) {
@@ -215,8 +221,8 @@ func (w *watcher) readWinner(source *store.LogPack, index int) (api.Record, erro
 }
 
 // readRecord returns the winner of key if isReported accepts its live versions, or its merged document if that accepts them with
-// the losers. Otherwise it returns the zero Record. source and version are the pack and the operation at the cursor, if any.
-func (w *watcher) readRecord(key []byte, source *store.LogPack, version api.Version, isReported func(live []store.Entry, includesLosers bool) bool) (record api.Record, err error) {
+// the losers. Otherwise it returns the zero Record. source is the pack at the cursor, if any.
+func (w *watcher) readRecord(key []byte, source *store.LogPack, isReported func(live []store.Entry, includesLosers bool) bool) (record api.Record, err error) {
 	w.table.Store.LockPositions()
 	defer w.table.Store.UnlockPositions()
 	if isCursorExpired(w.table.Run, w.cursor, w.table.Store.View()) {
@@ -225,7 +231,7 @@ func (w *watcher) readRecord(key []byte, source *store.LogPack, version api.Vers
 	err = w.table.ReadVersions(key, func(live []store.Entry) (err error) {
 		record = api.Record{}
 		isChanged := isReported(live, w.options.Conflicts)
-		if !isChanged && (w.options.Raw || !isReported(live, true) || w.merges.HasLoser(string(key), version)) {
+		if !isChanged && (w.options.Raw || !isReported(live, true) || source != nil && w.isMergeRedundant(key, live)) {
 			return nil
 		}
 		readContent := func(entry store.Entry) (store.Content, error) {
@@ -243,13 +249,20 @@ func (w *watcher) readRecord(key []byte, source *store.LogPack, version api.Vers
 			isMerged, err = keyvalue.MergeRecord(&record, new(document.Document), live, readContent)
 		}
 		if isMerged {
-			w.merges.AddMerge(record.Key, live)
+			w.lastMergeKey, w.lastMergeVersion = record.Key, record.Version
 		} else if !isChanged {
 			record = api.Record{} // A version that loses changes only a document.
 		}
 		return err
 	})
 	return record, err
+}
+
+// isMergeRedundant reports whether a losing version at the cursor needs no event. A merge shows all of live, so only the last
+// of them in the log reports it. Otherwise a backlog of concurrent patches would merge all of them once for each.
+func (w *watcher) isMergeRedundant(key []byte, live []store.Entry) bool {
+	return slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Position > w.cursor.position }) ||
+		string(key) == w.lastMergeKey && api.CombineVersions(keyvalue.ListVersions(live)) == w.lastMergeVersion
 }
 
 // isReported relies on a version being greater than all that it supersedes, so that a winner changes only
