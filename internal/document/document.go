@@ -56,9 +56,11 @@ func computeChecksum(object []byte) uint64 { return uint64(crc32.ChecksumIEEE(ob
 
 // Document is the merge of some versions of one key. The zero value is the document of a key without versions.
 type Document struct {
-	origin  Origin
-	members memberList
-	vector  versionVector
+	origin Origin
+	// undoneOrigins are the reverted puts and deletes whose late patches merge too, the newest first.
+	undoneOrigins []Origin
+	members       memberList
+	vector        versionVector
 	// lastEdits has the dot of the patch that wrote each merged version.
 	lastEdits   []Dot
 	revertStamp *RevertStamp

@@ -111,15 +111,17 @@ func (d *Document) recordEdit(dot Dot) error {
 type causalContext struct {
 	vector *versionVector
 	legacy Dot
+	// hasOtherOrigin says that the version is a patch of an undone put, so it has seen no edit without a writer.
+	hasOtherOrigin bool
 }
 
 func (d *Document) getContext(member *node) causalContext {
-	return causalContext{&d.vector, member.getLegacyDot()}
+	return causalContext{vector: &d.vector, legacy: member.getLegacyDot()}
 }
 
 func (c causalContext) coversDot(dot Dot) bool {
 	if !dot.hasWriter() {
-		return dot.writer == 0 || compareDots(dot, c.legacy) <= 0
+		return !c.hasOtherOrigin && (dot.writer == 0 || compareDots(dot, c.legacy) <= 0)
 	}
 	index := c.vector.findWriter(dot.writer)
 	return index >= 0 && c.vector.dots[index].time >= dot.time

@@ -29,7 +29,7 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 		e.appendText(",")
 	}
 	e.appendText(`"` + StampsName + `":{`).appendRevertStamp(d.revertStamp)
-	e.appendText(`"base":[`).appendNumber(d.origin.time).appendText(",").appendNumber(d.origin.checksum).appendText("]")
+	e.appendText(`"base":`).appendOrigin(d.origin).appendUndoneOrigins(d.undoneOrigins)
 	e.appendLegacyStamps(&d.members)
 	e.appendWriters(d.lastEdits)
 	root := findRootStamp(&d.members)
@@ -79,6 +79,10 @@ func (e *stampEncoder) appendText(text string) *stampEncoder {
 func (e *stampEncoder) appendNumber(number uint64) *stampEncoder {
 	e.buffer = strconv.AppendUint(e.buffer, number, 10)
 	return e
+}
+
+func (e *stampEncoder) appendOrigin(origin Origin) *stampEncoder {
+	return e.appendText("[").appendNumber(origin.time).appendText(",").appendNumber(origin.checksum).appendText("]")
 }
 
 // appendPath appends a JSON Pointer as a string, without its first slash.

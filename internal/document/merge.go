@@ -8,13 +8,18 @@ import (
 )
 
 // Merge adds a live version that lost to the one that d was parsed from. It reports false for a version that stays a conflict as a whole:
-// one of another origin, or one that is not a document. d does not alias value afterwards.
+// one of another origin, unless one of the two has undone that of the other, or one that is not a document. d does not alias value afterwards.
 func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err error) {
 	var other Document
-	if other.Parse(value, versionTime) != nil || !d.origin.Matches(other.origin) {
+	if other.Parse(value, versionTime) != nil {
 		return false, nil //nolint:nilerr // Only the winner must be a document.
 	}
-	d.origin.checksum = cmp.Or(d.origin.checksum, other.origin.checksum)
+	if d.origin.Matches(other.origin) {
+		d.origin.checksum = cmp.Or(d.origin.checksum, other.origin.checksum)
+	} else if !d.alignOrigins(&other, value, versionTime) {
+		return false, nil
+	}
+	d.AddUndoneOrigins(other.undoneOrigins...)
 	forkedWriters := slices.Concat(d.listCoveredWriters(other.lastEdits), other.listCoveredWriters(d.lastEdits))
 	for _, member := range other.members.All() {
 		d.mergeMember(&other, d.members.ensureCopy(member), member, forkedWriters)
@@ -46,7 +51,8 @@ func (d *Document) mergeMember(other *Document, target, source *node, forkedWrit
 	if compareDots(sourceContext.legacy, targetContext.legacy) > 0 {
 		target.legacyRank, target.legacyTime = source.legacyRank, source.legacyTime
 	}
-	if target.branch == nil && source.branch == nil && !target.dot.hasWriter() && !source.dot.hasWriter() {
+	sourceContext.hasOtherOrigin = !d.origin.Matches(other.origin)
+	if !sourceContext.hasOtherOrigin && target.branch == nil && source.branch == nil && !target.dot.hasWriter() && !source.dot.hasWriter() {
 		// This is the rule of earlier releases, whose stamps have no writer.
 		if targetEntry, sourceEntry := target.getCollapsedEntry(), source.getCollapsedEntry(); comparePriority(&sourceEntry, &targetEntry) > 0 {
 			target.copyCollapsed(source)
@@ -54,7 +60,7 @@ func (d *Document) mergeMember(other *Document, target, source *node, forkedWrit
 		return
 	}
 	merger := memberMerger{
-		target: mergeSide{targetContext, forkedWriters, !sourceContext.coversNode(target)},
+		target: mergeSide{targetContext, forkedWriters, sourceContext.hasOtherOrigin || !sourceContext.coversNode(target)},
 		source: mergeSide{sourceContext, forkedWriters, !targetContext.coversNode(source)},
 	}
 	merger.mergeNodes(target, source)

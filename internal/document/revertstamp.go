@@ -13,9 +13,6 @@ type RevertStamp struct {
 	// Author and SinceMillis have selected the undone writes.
 	Author      string
 	SinceMillis uint64
-	// FormerOrigin is the origin before Rebase, if IsRebased.
-	FormerOrigin Origin
-	IsRebased    bool
 	// RestoresPut says that the visible object is that of a put, without any patch.
 	RestoresPut bool
 	// Text, unless nil, has the exact bytes of that put, which differ from EncodeObject. It is UTF-8.
@@ -53,9 +50,6 @@ func (e *stampEncoder) appendRevertStamp(stamp *RevertStamp) {
 	}
 	e.buffer = quoteText(e.appendText(`"`+revertStampName+`":{"author":`).buffer, stamp.Author)
 	e.appendText(`,"since":`).appendNumber(min(stamp.SinceMillis, maxTime)).appendText(`,"put":`).appendText(strconv.FormatBool(stamp.RestoresPut))
-	if stamp.IsRebased {
-		e.appendText(`,"former":[`).appendNumber(stamp.FormerOrigin.time).appendText(",").appendNumber(stamp.FormerOrigin.checksum).appendText("]")
-	}
 	if stamp.Text != nil {
 		e.buffer = quoteText(e.appendText(`,"text":`).buffer, stamp.Text)
 	}
@@ -76,8 +70,6 @@ func (s *stampDecoder) readRevertStamp(object []byte) *RevertStamp {
 			stamp.SinceMillis = s.readNumber(field.value, maxTime)
 		case "put":
 			stamp.RestoresPut = string(field.value) == "true"
-		case "former":
-			stamp.FormerOrigin, stamp.IsRebased = s.readOrigin(field.value), true
 		case "text":
 			stamp.Text = s.readString(field.value)
 		}

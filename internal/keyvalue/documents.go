@@ -250,13 +250,21 @@ func (t *Table) readDocument(merged *document.Document, key string, live []store
 	return unmerged, convertDocumentError(key, err)
 }
 
-// mergeVersions reads the losers one at a time and in ascending order, as a store.Scanner requires. merged aliases winnerValue.
+// mergeVersions reads the losers one at a time and in ascending order, in which a store.Scanner is fastest. merged aliases winnerValue.
 // The versions that do not merge descend.
 func mergeVersions(merged *document.Document, winnerValue []byte, live []store.Entry, readContent ContentReader) (unmerged []store.Entry, err error) {
 	if err := merged.Parse(winnerValue, live[0].Version.Time); err != nil {
 		return nil, err
 	}
-	for _, entry := range slices.Backward(live[1:]) {
+	unmerged, err = mergeLosers(merged, live[1:], readContent)
+	if err == nil && merged.HasUndoneOrigins() {
+		return mergeLosers(merged, unmerged, readContent) // A late patch of an undone put merges only after a version that names that put.
+	}
+	return unmerged, err
+}
+
+func mergeLosers(merged *document.Document, losers []store.Entry, readContent ContentReader) (unmerged []store.Entry, err error) {
+	for _, entry := range slices.Backward(losers) {
 		isMerged := false
 		if !entry.Deleted {
 			content, err := readContent(entry)

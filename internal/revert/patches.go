@@ -24,26 +24,33 @@ type documentReverter struct {
 	reversion document.Reversion
 	// heads are the versions of origin that are live, or that only selected versions of other origins supersede.
 	heads []block.Version
+	// earlierReverts caches findEarlierRevert.
+	earlierReverts map[document.Origin]block.Version
 }
 
-// planDocument completes operation, whose Kept has the unselected live versions, for a key whose target is a JSON object. winner is the greatest of live.
+// planDocument completes operation, whose Kept has the unselected live versions, for a key whose target is a JSON object.
 // It returns document.ErrNotDocument for another target, and document.ErrTooLarge if the versions do not merge, or a put does not fit with stamps.
 //
-// The result has the origin of target, so that late patches of that merge. After a selected put of an object it has the origin of that put instead,
-// since a late patch of it would otherwise win whole.
-func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, winner, target *keyhistory.Step) (Outcome, error) {
-	var merged, replaced document.Document
+// The result has the origin of target, so that late patches of that merge. It names the selected puts and deletes, whose late patches would otherwise win whole.
+func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, target *keyhistory.Step) (Outcome, error) {
+	var merged document.Document
 	if err := merged.Parse(target.Value, target.BlockVersion.Time); err != nil {
 		return "", err
 	}
-	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
-	stamp := &document.RevertStamp{Author: r.options.Author, SinceMillis: r.getSinceMillis(), FormerOrigin: d.origin}
-	stamp.IsRebased = r.isSelected(winner.Author, winner.WriteTime) && !winner.Deleted &&
-		replaced.Parse(winner.Value, winner.BlockVersion.Time) == nil && !d.origin.Matches(replaced.GetOrigin())
 	isPlainTarget := !merged.HasStamps()
-	if stamp.IsRebased && isPlainTarget && len(live) == 1 {
+	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
+	d.earlierReverts = make(map[document.Origin]block.Version)
+	stamp := &document.RevertStamp{Author: r.options.Author, SinceMillis: r.getSinceMillis()}
+	if err := d.findRestoredOrigin(); err != nil {
+		return "", err
+	}
+	undone, err := d.listUndoneWrites()
+	if err != nil {
+		return "", err
+	}
+	if isPlainTarget && len(live) == 1 && !undone.hasRestoredOrigin && live[0].Version != target.BlockVersion {
 		d.heads = []block.Version{target.BlockVersion} // No unselected patch builds on it, since that would be the target.
-	} else if err := d.mergeHeads(); err != nil {
+	} else if err := d.mergeHeads(operation.Kept); err != nil {
 		return "", err
 	} else if err := d.undoPatches(); err != nil {
 		return "", err
@@ -63,11 +70,8 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 			value = earlier.Text
 		}
 	}
-	dot := merged.NextDot(document.Dot{}, time.Now().UnixMilli())
-	err := d.reversion.Finish(dot)
-	if err == nil && stamp.IsRebased {
-		err = merged.Rebase(&replaced, dot)
-	}
+	undone.addToDocument(&merged)
+	err = d.reversion.Finish(merged.NextDot(document.Dot{}, time.Now().UnixMilli()))
 	if stamp.RestoresPut && value != nil && !bytes.Equal(value, merged.EncodeObject()) {
 		if stamp.Text = value; !utf8.Valid(value) {
 			return "", document.ErrNotDocument // Stamps cannot have the bytes of UTF-16.
@@ -97,7 +101,8 @@ func (d *documentReverter) parseVersion(parsed *document.Document, step *keyhist
 	return !step.Deleted && parsed.Parse(step.Value, step.BlockVersion.Time) == nil && d.origin.Matches(parsed.GetOrigin())
 }
 
-func (d *documentReverter) mergeHeads() error {
+// mergeHeads takes the unselected live versions, among which are the late patches of an earlier revert.
+func (d *documentReverter) mergeHeads(unselected []block.Version) error {
 	walk, err := d.startWalk(d.key, d.live)
 	if err != nil {
 		return err
@@ -107,7 +112,11 @@ func (d *documentReverter) mergeHeads() error {
 	for {
 		step, isCertain, err := walk.findNext()
 		switch {
-		case step == nil || err != nil:
+		case err != nil:
+			return err
+		case step == nil:
+			late, err := d.mergeLatePatches(d.reversion.Document, unselected)
+			d.heads = append(d.heads, late...)
 			return err
 		case !step.HasContent:
 			return errHistoryPruned
@@ -180,29 +189,49 @@ func (d *documentReverter) readContent(version block.Version) (keyhistory.Step, 
 
 // undoVersion ignores a put. Its value stays if an unselected patch builds on it.
 func (d *documentReverter) undoVersion(step keyhistory.Step) error {
-	var after, before, parsed document.Document
-	if step.Value = bytes.Clone(step.Value); !d.parseVersion(&after, &step) || !after.IsPatched() {
+	var after, before document.Document
+	step.Value = bytes.Clone(step.Value)
+	if step.Deleted || after.Parse(step.Value, step.BlockVersion.Time) != nil || !after.IsPatched() {
 		return nil
+	}
+	superseded := step.SupersededVersions
+	if !d.origin.Matches(after.GetOrigin()) {
+		// A late patch of an undone put differs from its predecessors as its merge with the revert of that put does from theirs.
+		earlierRevert, err := d.findEarlierRevert(after.GetOrigin())
+		if earlierRevert == (block.Version{}) || err != nil {
+			return err
+		}
+		if _, err := d.mergeVersions(&after, []block.Version{step.BlockVersion, earlierRevert}); err != nil {
+			return err
+		}
+		superseded = append(slices.Clone(superseded), earlierRevert)
 	}
 	if err := d.checkSelected(step); err != nil {
 		return err
 	}
-	hasBefore := false
-	for _, version := range slices.Backward(step.SupersededVersions) {
-		superseded, err := d.readContent(version)
-		switch {
-		case err != nil || !d.parseVersion(&parsed, &superseded):
-		case hasBefore:
-			_, err = before.Merge(superseded.Value, version.Time)
-		default:
-			hasBefore, err = true, before.Parse(bytes.Clone(superseded.Value), version.Time)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if hasBefore || after.HasOnlyOwnEdits() {
+	hasBefore, err := d.mergeVersions(&before, superseded)
+	if err == nil && (hasBefore || after.HasOnlyOwnEdits()) {
 		d.reversion.Undo(&after, &before)
 	}
-	return nil
+	return err
+}
+
+// mergeVersions sets merged to the merge of those of versions that have d.origin or one that they have undone. It reports false if none has d.origin.
+func (d *documentReverter) mergeVersions(merged *document.Document, versions []block.Version) (found bool, err error) {
+	var parsed document.Document
+	for _, version := range slices.Backward(versions) {
+		step, err := d.readContent(version)
+		switch {
+		case err != nil || !d.parseVersion(&parsed, &step):
+		case found:
+			_, err = merged.Merge(step.Value, version.Time)
+		default:
+			found, err = true, merged.Parse(bytes.Clone(step.Value), version.Time)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	_, err = d.mergeLatePatches(merged, versions)
+	return found, err
 }

@@ -117,8 +117,10 @@ type reverter struct {
 	ambiguousPositions roaring64.Bitmap
 	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
 	unselectedEnd uint64
-	// redoneVersion is the result of findOutdatedRevert for the key that is planned.
-	redoneVersion block.Version
+	// sharedPutCount is the part of sharedUndonePuts that is used.
+	sharedPutCount int
+	// ownReverts has the time and the hash prefix of each block in which options.Author, if it is this node, has reverted writes before Since.
+	ownReverts map[[2]uint64]bool
 }
 
 // writeChain stands for selected writes of one key that each supersede the previous one, so that planning reads only the last.
@@ -194,7 +196,7 @@ func (r *reverter) addKey(key []byte, isFirstOfBlock bool) error {
 func (r *reverter) listKeys(ctx context.Context) error {
 	if err := r.table.UseData(ctx, func() (err error) {
 		r.traversal, err = dag.NewTraversal(r.run.Store, nil)
-		return err
+		return cmp.Or(err, r.loadOwnReverts())
 	}); err != nil {
 		return err
 	}
@@ -370,7 +372,7 @@ func (r *reverter) revertBatch(ctx context.Context) (results []Result, err error
 			if err := r.checkCanceled(); err != nil {
 				return err
 			}
-			return r.table.UseWriteAccess(func() error { return r.table.Store.Write(write) })
+			return r.table.UseWriteAccess(func() error { return r.commitWrite(write) })
 		}); err != nil {
 			return nil, err
 		}
@@ -443,20 +445,6 @@ func (r *reverter) planKey(key []byte) (Outcome, *store.Operation, error) {
 	if r.walk.Store != replicaStore {
 		r.walk.Source = nil
 	}
-	outdated, since, err := r.findOutdatedRevert(key, live)
-	if err != nil {
-		return "", nil, err
-	}
-	if r.redoneVersion = outdated; outdated != (block.Version{}) {
-		defer func(requested time.Time) { r.options.Since, r.redoneVersion = requested, block.Version{} }(r.options.Since)
-		if since.Before(r.options.Since) {
-			r.options.Since = since // The writes that the earlier revert has undone stay undone.
-		}
-	}
-	return r.planVersions(key, live)
-}
-
-func (r *reverter) planVersions(key []byte, live []store.Entry) (Outcome, *store.Operation, error) {
 	walk, err := r.startWalk(key, live)
 	if err != nil {
 		return "", nil, err
@@ -495,7 +483,7 @@ func (r *reverter) planVersions(key []byte, live []store.Entry) (Outcome, *store
 	isOnlyWinnerSelected := len(operation.Kept) == len(live)-1 && r.isSelected(winner.Author, winner.WriteTime) && !r.walk.IsLive(target.BlockVersion)
 	isUnchanged := (len(live) <= 1 || isOnlyWinnerSelected) && target.Deleted == winner.Deleted && bytes.Equal(target.Value, winner.Value)
 	if target.Value = bytes.Clone(target.Value); isPatched || !isUnchanged {
-		outcome, err := r.planDocument(operation, live, &winner, target)
+		outcome, err := r.planDocument(operation, live, target)
 		if outcome == Restored && err == nil {
 			return outcome, operation, nil
 		} else if !errors.Is(err, document.ErrNotDocument) && !errors.Is(err, document.ErrTooLarge) {

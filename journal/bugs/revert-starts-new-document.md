@@ -19,6 +19,6 @@ Reads of a put return its exact bytes, so the stamp has them if they are not com
 The revert of 20,000 imported objects took 1.3 s of CPU time in place of 0.6 s, in one run.
 A late patch of a patched document had merged with the revert of a put at once, and now needs the second run.
 
-**Still open.** A late patch wins whole if it builds on a selected put other than the last one, or if the revert has deleted the key or restored something other than a UTF-8 object.
+**Later.** [A merge across origins](late-patch-of-other-origin-after-revert.md) has replaced the rebase.
 
-**Tests.** `cases/reverts/offline_patch_brings_back_reverted_import.py`, `revert_hides_offline_completion.py`, `RunRevertHistory`, `TestRebasedDocumentKeepsItsValueAgainstALatePatch`, `TestRevertRestoresTheBytesOfAnObjectAndAcceptsANewImport`.
+**Tests.** `cases/reverts/offline_patch_brings_back_reverted_import.py`, `revert_hides_offline_completion.py`, `RunRevertHistory`, `TestRevertRestoresTheBytesOfAnObjectAndAcceptsANewImport`.

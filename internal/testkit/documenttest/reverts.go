@@ -46,7 +46,7 @@ func RunRevertHistory(t testing.TB, fleet Fleet, seed uint64) {
 		h.revertAndCheck(author, expected)
 	}
 	h.syncAll()
-	if hasSeenFaults && isLate {
+	if isLate {
 		h.requireValue(final)
 	}
 	h.revertAndCheck(author, final)

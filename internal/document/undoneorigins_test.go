@@ -1,0 +1,92 @@
+package document
+
+import (
+	"maps"
+	"reflect"
+	"testing"
+
+	"github.com/norvane/dagkv/internal/testkit/documenttest"
+)
+
+// drawDocument returns the stored form of the document with which a random history ends.
+func drawDocument(t *testing.T, seed uint64) string {
+	t.Helper()
+	fleet := newModelFleet(t, 3, seed)
+	documenttest.RunHistory(t, fleet, 3, int(seed%5*8), seed)
+	d, _ := fleet.mergeVersions(fleet.devices[0].listLive())
+	stored, err := d.EncodeStored(maxStoredBytes)
+	requireNoError(t, err)
+	return string(stored)
+}
+
+// undoOrigin returns the stored form of restored after a revert of the put and the patches of undone.
+func undoOrigin(t *testing.T, restored, undone string) string {
+	t.Helper()
+	d, other := mergeValues(t, restored), mergeValues(t, undone)
+	d.AddUndoneOrigins(other.GetOrigin())
+	d.AddUndoneEdits(EditSet{}.AddLastEdit(other))
+	stored, err := d.EncodeStored(maxStoredBytes)
+	requireNoError(t, err)
+	return string(stored)
+}
+
+func TestLatePatchOfAnUndonePutChangesOnlyItsLeaves(t *testing.T) {
+	for seed := range *seedCount {
+		original, late := drawDocument(t, seed), makePatch(`{"late":1}`)
+		undone := patchValues(t, Dot{1, 2e9}, makePatch(`{"a":{"b":7},"added":1,"c":null}`), `{"a":{"z":1},"b":"wrong","c":2,"late":0}`)
+		restored, patched := undoOrigin(t, original, undone), patchValues(t, Dot{2, 3e9}, late, undone)
+		expected := mergeValues(t, patchValues(t, Dot{2, 3e9}, late, original))
+		for _, values := range [][]string{{restored, patched}, {patched, restored}} {
+			actual := mergeValues(t, values...)
+			if !areValuesEqual(actual.EncodeObject(), expected.EncodeObject()) || !reflect.DeepEqual(listConflictValues(actual), listConflictValues(expected)) ||
+				!maps.Equal(listLeafRanks(actual), listLeafRanks(expected)) {
+				t.Fatalf("seed %d: the merge of %s is %s with %d conflicts, expected the content of %s", seed, values, actual.EncodeObject(), actual.CountConflicts(), original)
+			}
+		}
+	}
+}
+
+func TestLatePatchOfAnUndonePutReplacesTheRestoredLeaves(t *testing.T) {
+	const undone = `{"a":9,"n":500,"o":{"x":9,"z":9},"r":9,"s":{"x":9}}`
+	original, err := PreparePut([]byte(`{"a":1,"n":10,"o":{"x":1,"y":1},"r":1,"s":1}`), map[string]uint32{"r": 2}, 5, maxStoredBytes)
+	requireNoError(t, err)
+	restored := undoOrigin(t, string(original), undone)
+	for _, test := range []struct {
+		options                          PatchOptions
+		expectedValue, expectedConflicts string
+	}{
+		{makePatch(`{"a":2,"o":{"x":null}}`), `{"a":2,"n":10,"o":{"y":1},"r":1,"s":1}`, ""},
+		{makePatch(`{"o":5,"s":{"x":2}}`), `{"a":1,"n":10,"o":5,"r":1,"s":{"x":2}}`, ""},
+		{makePatch(`{"r":2}`), `{"a":1,"n":10,"o":{"x":1,"y":1},"r":1,"s":1}`, "/r=2"},
+		{PatchOptions{Add: map[string]int64{"/n": 3}}, `{"a":1,"n":13,"o":{"x":1,"y":1},"r":1,"s":1}`, ""},
+	} {
+		late := patchValues(t, Dot{2, 200}, test.options, undone)
+		// A further patch of the restored document, or of the merge, still merges with that version.
+		again := patchValues(t, Dot{3, 300}, makePatch(`{"absent":null}`), restored)
+		both := patchValues(t, Dot{4, 400}, makePatch(`{"absent":null}`), late, restored)
+		for _, values := range [][]string{{late, restored}, {again, late}, {both, again}, {again, both}, {both, patchValues(t, Dot{5, 500}, makePatch(`{"absent":null}`), late)}} {
+			expectDocument(t, mergeValues(t, values...), test.expectedValue, test.expectedConflicts)
+		}
+	}
+}
+
+func listConflictValues(d *Document) map[string]bool {
+	values := map[string]bool{}
+	conflicts, _ := d.ListConflicts(maxStoredBytes)
+	for _, conflict := range conflicts {
+		values[conflict.Path+"="+string(conflict.Value)] = true
+	}
+	return values
+}
+
+// listLeafRanks omits empty objects.
+func listLeafRanks(d *Document) map[string]uint32 {
+	ranks := map[string]uint32{}
+	visitNodes(&d.members, nil, func(path []byte, n *node) bool {
+		if n.expand(); n.value != nil && n.branch.winner >= 0 {
+			ranks[string(path)] = n.branch.entries[n.branch.winner].rank
+		}
+		return true
+	})
+	return ranks
+}
