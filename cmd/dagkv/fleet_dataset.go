@@ -42,6 +42,11 @@ With --name default, each device that has no grant for the dataset "default" lea
 		if err := signAndDeliver(ctx, session, func(signer *authority.Authority, node client.NodeDatasets) ([]byte, error) {
 			descriptor, exists := signer.GetDescriptor(*name)
 			if *knownGenesis != "" {
+				for i := range node.Datasets {
+					if held := &node.Datasets[i]; held.Name != *name && string(held.Status.Dataset) == *knownGenesis {
+						return nil, fmt.Errorf("--genesis is the first block of the dataset %q on %s; pass that of \"dagkv status --dataset %s\"", held.Name, node.Name, *name)
+					}
+				}
 				return signer.CorrectDescriptor(*name, descriptor.Genesis, *knownGenesis, relays)
 			}
 			if !exists {

@@ -109,6 +109,7 @@ func (a *Authority) SignDescriptor(name, genesis string, relays []statement.Rela
 }
 
 // CorrectDescriptor is SignDescriptor for a dataset whose current descriptor, if it has one, has signedGenesis in place of genesis.
+// It refuses the genesis of another descriptor.
 func (a *Authority) CorrectDescriptor(name, signedGenesis, genesis string, relays []statement.Relay) ([]byte, error) {
 	devices, err := a.fleet.ListActive()
 	if err != nil {
@@ -122,6 +123,11 @@ func (a *Authority) CorrectDescriptor(name, signedGenesis, genesis string, relay
 	descriptor, err := a.signed.MakeDescriptor(name, signedGenesis, relays, time.Now())
 	if err != nil {
 		return nil, err
+	}
+	for _, other := range a.signed.ListDescribed() {
+		if genesis != signedGenesis && other != name && a.signed.GetDescriptor(other).Genesis == genesis {
+			return nil, fmt.Errorf("%s is the genesis in the descriptor of %q, so it cannot be that of %q", genesis, other, name)
+		}
 	}
 	descriptor.Descriptor.Genesis = genesis
 	var unsigned []statement.Statement

@@ -91,7 +91,8 @@ func (w *worker) checkDefaultGenesis() error {
 	config, genesis := &w.manager.config, w.replica.GetGenesis()
 	for _, name := range config.Statements.ListDescribed() {
 		if name != w.name && config.Statements.GetDescriptor(name).GetGenesisID() == genesis {
-			return fmt.Errorf("%s holds the dataset %q in place of %q; empty that directory, and restore the backup of %[2]q with --data %[4]s",
+			return fmt.Errorf("%s holds the dataset %q in place of %q, according to the genesis in the descriptor; if the directory was restored from a backup of %[2]q alone, "+
+				"empty it and restore that with --data %[4]s; otherwise keep it, and correct the descriptor with dagkv fleet dataset --genesis",
 				config.Directory.Root.Path, name, w.name, config.Directory.GetPath(name))
 		}
 	}
