@@ -2,6 +2,7 @@ package dagkv_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -42,7 +43,7 @@ func TestFirstStartRefusesForeignFilesUnderNewNames(t *testing.T) {
 	var names []string
 	// The formats are newest first, and the last one is a new directory. Each also lacks the names of the previous ones.
 	for _, test := range []struct{ format, names string }{
-		{"dagkv store 4.2 00000000\n", "layers cuts"},
+		{"dagkv store 4.2 b6bb7007\n", "layers cuts"},
 		{"dagkv store 3\n", "indexes datasets attachments pinned journal control own-staged store-1"},
 		{"dagkv store 2\n", "edits values unreadable staged-copy kept-copy index.1"},
 		{"dagkv store 1\n", "copies watermark"},
@@ -65,6 +66,16 @@ func TestFirstStartRefusesForeignFilesUnderNewNames(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFlippedRevisionDoesNotMakeLayersForeign(t *testing.T) {
+	directory, credentialsFile := t.TempDir(), newTestFleet(t).authority.Enroll(t, "relay", identity.RoleRelay)
+	text := strings.Replace(string(layout.MakeFormatText()), fmt.Sprintf(".%d ", layout.Revision), ".2 ", 1)
+	requireNoError(t, errors.Join(os.WriteFile(filepath.Join(directory, "FORMAT"), []byte(text), 0o600),
+		os.Mkdir(filepath.Join(directory, "cuts"), 0o700), os.WriteFile(filepath.Join(directory, "cuts", "layer"), nil, 0o600)))
+	node, err := dagkv.Open(dagkv.Options{DataDirectory: directory, CredentialsFile: credentialsFile, DisableDiscovery: true, DisableMDNS: true})
+	requireNoError(t, err)
+	requireNoError(t, node.Close())
 }
 
 func TestErasureOfTheDefaultDatasetKeepsForeignFiles(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 // releaseLayout describes the entries that one release has added to a data directory.
 type releaseLayout struct {
-	// formatPrefix starts the format file of that release, and evidencePaths exist only once it has run.
-	formatPrefix  string
+	// formatText is the format file of that release, and evidencePaths exist only once it has run.
+	formatText    string
 	evidencePaths []string
 	// reserved matches the lowercase names whose content a node may change or remove from that release on.
 	reserved *regexp.Regexp
@@ -36,7 +36,7 @@ var releaseLayouts = []releaseLayout{
 	{"dagkv store 1\n", nil, regexp.MustCompile(`^(log|index|orphans|salvage|network|partial|links\.tmp)$`)},
 	{"dagkv store 2\n", nil, regexp.MustCompile(`^(copies|watermark)$`)},
 	{"dagkv store 3\n", []string{layout.FleetFileName}, regexp.MustCompile(`^(edits|values|staged-copy|kept-copy|unreadable|(index|values|copies)\.\d+|index\.retained-\d+)$`)},
-	{"dagkv store 4.2 ", format4Paths, regexp.MustCompile(`^(control|indexes|journal|own-staged|pinned|attachments|datasets|store-\d+)$`)},
+	{"dagkv store 4.2 b6bb7007\n", format4Paths, regexp.MustCompile(`^(control|indexes|journal|own-staged|pinned|attachments|datasets|store-\d+)$`)},
 	{string(layout.MakeFormatText()), nil, regexp.MustCompile(`^(layers|cuts)$`)},
 }
 
@@ -46,7 +46,7 @@ func countOwningReleases(directory layout.Directory, names []string) int {
 		return 0
 	}
 	text, _ := fileutil.ReadFile(directory.FS, directory.Join(layout.FormatFileName)) // The store handles an absent or damaged file.
-	index := slices.IndexFunc(releaseLayouts, func(release releaseLayout) bool { return strings.HasPrefix(string(text), release.formatPrefix) })
+	index := slices.IndexFunc(releaseLayouts, func(release releaseLayout) bool { return string(text) == release.formatText })
 	if index < 0 {
 		return len(releaseLayouts)
 	}
