@@ -50,6 +50,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	}()
 	for _, node := range nodes {
 		switch backup, err := node.startBackup(ctx); {
+		case err != nil && len(nodes) > 1:
+			return fmt.Errorf("dataset %q: %w", node.name, err)
 		case err != nil:
 			return n.nameDataset(node, err)
 		case node == n.root:
