@@ -133,6 +133,8 @@ func (n *Node) waitForCopies(ctx context.Context, check *copyCheck) error {
 	var target catchUpTarget
 	var unmerged []block.Ref
 	var checkedCount uint64
+	// A relay announces the next batch of a metered tablet only before its answer to the check, so the target is set again then.
+	needsNewTarget := n.GetSyncMode() == SyncMetered
 	for run, isStarted := check.run, false; ; {
 		tick := run.Replica.NextTick()
 		check.blocks.RecordRelays()
@@ -148,7 +150,10 @@ func (n *Node) waitForCopies(ctx context.Context, check *copyCheck) error {
 				check.blocks.Restart(unmerged...)
 				isStarted, checkedCount = true, count
 			}
-			if isConfirmed, err := check.poll(ctx); isConfirmed || err != nil {
+			if isConfirmed, err := check.poll(ctx); isConfirmed && needsNewTarget {
+				target, needsNewTarget = catchUpTarget{}, false
+				continue
+			} else if isConfirmed || err != nil {
 				return cmp.Or(err, context.Cause(run.Running), ctx.Err())
 			}
 		}

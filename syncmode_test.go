@@ -119,3 +119,17 @@ func TestMeteredTabletKeepsOneRelayAndReplacesIt(t *testing.T) {
 	}
 	waitForHealthCode(t, tablet, dagkv.HealthCurrent)
 }
+
+func TestWaitUntilCurrentCoversTheNextMeteredBatch(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncMetered))
+	// The first write may be pushed at once. The second then waits for the next batch.
+	for _, value := range []string{"first", "second"} {
+		requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+		putValue(t, relay, "order", value)
+		requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+		requireValue(t, tablet, "order", value)
+	}
+}

@@ -100,7 +100,7 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		if unknown := query.Evaluate(r.isMergeUnknown).Bits; slices.Contains(unknown, true) {
 			answer.UnknownBits = unknown
 		}
-		s.queueMergedAnswer(query, answer)
+		s.queueMergedAnswer(now, query, answer)
 	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.answerRelayQuery(query)
 	case query.Predicate == wire.PredicateSuperseded:
@@ -116,11 +116,14 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 }
 
 // queueMergedAnswer takes the mutex itself.
-func (s *Session) queueMergedAnswer(query *wire.Query, answer *wire.Answer) {
+func (s *Session) queueMergedAnswer(now time.Time, query *wire.Query, answer *wire.Answer) {
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	answer.NeedsBlocks = s.needsMergedBlocks()
+	if s.servesMeteredTablet() {
+		s.sendAnnouncement(now) // A tablet that waits until it is current must know of the blocks of its next batch.
+	}
 	if query.Predicate == wire.PredicateMerged || answer.NeedsBlocks || !answer.HoldsForAll() {
 		s.queue(answer)
 		return
