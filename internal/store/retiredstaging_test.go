@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // stageAboveGap returns a store that has staged a random history without its first blocks, and the own writes among the staged blocks.
@@ -161,6 +163,18 @@ func TestOwnStagedBlocksGetTheirCopyOnceTheDiskHasRoom(t *testing.T) {
 	s.reopenWithDamagedTables()
 	s.settle()
 	s.requireExported(own)
+}
+
+func TestKnownFaultDamageOnALowDiskDestroysOwnStagedBlocks(t *testing.T) {
+	disk := &limitedDisk{vfs.NewMem(), 1 << 30}
+	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	disk.availableBytes = uint64(s.MeasureSpace().ReserveBytes) + 1
+	s.MeasureSpace()
+	s.settle()
+	s.reopenWithDamagedTables()
+	s.settle()
+	keptCount := len(s.listExported())
+	knownfault.ExpectFailure(t, keptCount == len(own), fmt.Sprintf("%d of %d own staged blocks remain", keptCount, len(own)))
 }
 
 func TestErasureRemovesTheCopiesOfMergedBlocks(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func TestEntryOutlastsTheStagedBlocksOfItsSession(t *testing.T) {
@@ -38,4 +39,31 @@ func TestEntryOutlastsTheStagedBlocksOfItsSession(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The entry makes the relay wait for the author after a wipe, since it may show the order before another relay has that.
+func TestKnownFaultRestartedRelayRemovesTheEntryOfItsStagedBlocks(t *testing.T) {
+	t.Parallel()
+	keepsEntry := func(isRestarted bool) bool {
+		network := newTestNetwork(t)
+		witness, other, author := network.addNode("witness", true), network.addNode("other", false), network.addNode("author", false)
+		relay := network.addCrashableNode("relay", true)
+		other.write("parent", 1)
+		author.copyLog(other)
+		author.write("order", 1)
+		author.SetFaults([]block.Hash{other.store.GetLatestView().Heads[0].Hash}, false)
+		network.connect(relay, author)
+		network.runUntil(20*time.Second, "the order is staged", func() bool { return relay.store.View().StagedCount > 0 })
+		network.runFor(2 * time.Second)
+		if relay.disconnect(); isRestarted {
+			relay.restart()
+		}
+		network.connect(relay, witness)
+		network.runFor(20 * time.Second)
+		return slices.Contains(witness.listEntries(author.name), relay.name)
+	}
+	if !keepsEntry(false) {
+		t.Fatal("the entry is removed without a restart, while the order is staged")
+	}
+	knownfault.ExpectFailure(t, keepsEntry(true), "the entry is removed while the order is staged")
 }
