@@ -196,22 +196,7 @@ func (s *Service) recordDamage() {
 	}
 }
 
-// ListMissing returns the referenced files that this node should have and lacks, oldest first. On a tablet those are only the damaged pins.
-// A relay waits until it is ready, and has read the references that are in its state now. It lists a file until the next scan after its last reference has ended.
-func (s *Service) ListMissing(ctx context.Context) ([]MissingFile, error) {
-	isInUse, err := s.detectUse(ctx)
-	if err == nil && isInUse && s.config.IsRelay {
-		err = s.waitForPass(ctx)
-	} else if err == nil && isInUse {
-		err = s.refreshRecord(ctx, false)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.copyRecord(), nil
-}
-
-// copyRecord omits the damaged files that no value refers to.
+// copyRecord returns the oldest first. It omits the damaged files that no value refers to.
 func (s *Service) copyRecord() (missing []MissingFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -56,14 +56,13 @@ func TestInventoryKeepsTheTimeOfAnAbsenceAndSkipsDamagedEntries(t *testing.T) {
 	requireNoError(t, errors.Join(host.disk.MkdirAll("pinned", 0o700), fileutil.WriteFile(host.disk, "pinned/"+inventoryFileName, content)))
 	for range 2 {
 		s := openRelay(t, host, 0)
-		missing, err := s.ListMissing(t.Context())
-		requireNoError(t, err)
-		states := make(map[files.Ref]State)
+		requireNoError(t, s.waitForPass(t.Context()))
+		missing, states := s.copyRecord(), make(map[files.Ref]State)
 		for _, file := range missing {
 			states[file.Ref] = file.State
 		}
 		problemCount := 0
-		_, err = s.Verify(t.Context(), func(error) { problemCount++ })
+		_, err := s.Verify(t.Context(), func(error) { problemCount++ })
 		requireNoError(t, err)
 		if status := s.GetStatus(); states[overdue] != StateAbsent || states[recent] != StateAbsent || states[lost] != StateLost || status.LostCount != 2 || problemCount != 2 {
 			t.Errorf("the record is %v, the status %+v, and Verify has found %d problems", missing, status, problemCount)
@@ -91,8 +90,8 @@ func TestFileThatIsAbsentAtTheFirstScanFailsBackupsUntilItsReferenceEnds(t *test
 func TestRelayContinuesTheRetentionOfAnotherRelay(t *testing.T) {
 	recent, expired, referenced := files.ComputeRef([]byte("recent")), files.ComputeRef([]byte("expired")), files.ComputeRef([]byte("referenced"))
 	s := openRelay(t, &referringHost{testHost{disk: vfs.NewMem()}, []files.Ref{referenced}}, time.Hour)
-	_, err := s.ListMissing(t.Context())
-	requireNoError(t, err)
+	_, err := s.detectUse(t.Context())
+	requireNoError(t, errors.Join(err, s.waitForPass(t.Context())))
 	query := &wire.AttachmentQuery{HasAttachments: true, UnreferencedMilliseconds: []uint64{1_800_000, 3_600_000, 3_600_000}}
 	for _, ref := range []files.Ref{recent, expired, referenced} {
 		query.Files = append(query.Files, wire.FileRef{ID: ref.ID, Size: uint64(ref.Size)})

@@ -10,7 +10,6 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/store/layout"
-	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // lossFormat is that of the report in a backup, and in the loss file of earlier store formats.
@@ -41,7 +40,7 @@ func (s *Store) adoptLossFiles() (err error) {
 		if errors.Is(readError, fs.ErrNotExist) {
 			continue
 		}
-		if readError != nil && !recovery.IsBadSector(readError) {
+		if readError != nil && !fileutil.IsUnreadable(readError) {
 			return readError
 		}
 		if _, statError := directory.FS.Stat(path); statError != nil {

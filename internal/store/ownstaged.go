@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
-	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
@@ -45,7 +45,7 @@ func (s *Store) copyOwnStaged(p *pack.Pack) error {
 		s.postponeStagedCopies()
 		return nil
 	}
-	if err := s.getStagedCopies().Add(own); err != nil && !recovery.IsBadSector(err) {
+	if err := s.getStagedCopies().Add(own); err != nil && !fileutil.IsUnreadable(err) {
 		return s.reportFailure(fmt.Errorf("copy the staged writes of this device: %w", err))
 	}
 	return nil
@@ -96,7 +96,7 @@ func (s *Store) removeStagedCopies() error {
 			err = s.getStagedCopies().RemovePacks()
 		}
 		s.postponeStagedCopies() // The removal has raised the free space.
-		if s.space.stagedCopies.areRemoved = err == nil || recovery.IsBadSector(err); s.space.stagedCopies.areRemoved {
+		if s.space.stagedCopies.areRemoved = err == nil || fileutil.IsUnreadable(err); s.space.stagedCopies.areRemoved {
 			return nil
 		}
 		return err
@@ -106,7 +106,7 @@ func (s *Store) removeStagedCopies() error {
 			err = errors.Join(s.getStagedCopies().RemoveAll(), s.storeDirectory.Sync())
 		}
 	}
-	if s.own.lacksStagedCopies = err == nil || recovery.IsBadSector(err); s.own.lacksStagedCopies {
+	if s.own.lacksStagedCopies = err == nil || fileutil.IsUnreadable(err); s.own.lacksStagedCopies {
 		return nil
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,15 +47,10 @@ func (f *RetryFS) isDamaged(directory layout.Directory, isRecursive bool) (bool,
 	return err != nil, nil
 }
 
-// IsBadSector is fileutil.IsUnreadable, and includes the EBADMSG with which ext4 reports a directory block that fails its checksum.
-func IsBadSector(err error) bool {
-	return fileutil.IsUnreadable(err) || errors.Is(err, syscall.EBADMSG)
-}
-
 // ListEntries is directory.List, and also fails for a damaged directory block, which a listing skips on ext4.
 func ListEntries(directory layout.Directory) ([]string, error) {
 	names, err := directory.List()
-	if _, probeError := directory.Contains("absent"); err == nil && IsBadSector(probeError) {
+	if _, probeError := directory.Contains("absent"); err == nil && fileutil.IsUnreadable(probeError) {
 		err = probeError
 	}
 	return names, err
@@ -66,7 +60,7 @@ func ListEntries(directory layout.Directory) ([]string, error) {
 // It leaves errors other than damage to the directory's user.
 func probeDirectory(directory layout.Directory, isRecursive bool) error {
 	names, err := directory.List()
-	if IsBadSector(err) {
+	if fileutil.IsUnreadable(err) {
 		return err
 	}
 	if !isRecursive {
@@ -77,7 +71,7 @@ func probeDirectory(directory layout.Directory, isRecursive bool) error {
 		if err == nil && info.IsDir() {
 			err = probeDirectory(directory.GetChild(name), true)
 		}
-		if IsBadSector(err) {
+		if fileutil.IsUnreadable(err) {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/frontier"
@@ -45,7 +46,7 @@ func (r *retiredStore) visitOwnStaged(ctx context.Context, visit func(*pack.Pack
 		return visit(own)
 	}
 	err := staging.VisitIntactPacks(r.watchIndex(found.Current), r.getLog(), visitOwn)
-	if recovery.IsBadSector(err) && (r.hasUnlistedFiles || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })) {
+	if fileutil.IsUnreadable(err) && (r.hasUnlistedFiles || slices.ContainsFunc(r.files, func(file *logFile) bool { return file.isUnreadable })) {
 		r.isIndexUnreadable, err = true, nil
 	}
 	if err != nil {
@@ -164,7 +165,7 @@ func (r *retiredStore) newIndexReader() *indexReader {
 	reader := &indexReader{log: newLogReader(r.files)}
 	layers := r.watchIndex(r.getLayerDirectory())
 	layers.FS = recovery.WatchReadErrors(layers.FS, func(err error) {
-		if !recovery.IsBadSector(err) {
+		if !fileutil.IsUnreadable(err) {
 			reader.readFailure = err
 		}
 	})

@@ -10,10 +10,10 @@ import (
 	"strings"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
-	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // Earlier releases have appended these to the names of moved files: one to make a name unique, and one before a file's valid length.
@@ -99,7 +99,7 @@ func (f *logFile) findValidLength() (validLength int64, err error) {
 func (f *logFile) scan(use func(*mergelog.RecordScanner) error) error {
 	records, err := f.files.NewScanner(f.name)
 	if err != nil {
-		if f.isUnreadable = f.isUnreadable || recovery.IsBadSector(err); recovery.IsBadSector(err) || errors.Is(err, fs.ErrNotExist) {
+		if f.isUnreadable = f.isUnreadable || fileutil.IsUnreadable(err); fileutil.IsUnreadable(err) || errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		return err

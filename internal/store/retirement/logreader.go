@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/mergelog"
-	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
@@ -83,7 +83,7 @@ func (l *logReader) findPack(file *logFile, position uint64) *mergelog.Pack {
 
 func (l *logReader) readPack(file *logFile, start mergelog.ScanPosition) (*mergelog.Pack, mergelog.ScanPosition) {
 	p, next, hasUnreadableBytes, err := file.files.ReadPackAt(file.name, start)
-	if hasUnreadableBytes || recovery.IsBadSector(err) {
+	if hasUnreadableBytes || fileutil.IsUnreadable(err) {
 		file.isUnreadable = true
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		l.err = cmp.Or(l.err, err)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -102,7 +103,7 @@ func (r *retiredStore) getMergeOrder(file *logFile) int {
 
 func (r *retiredStore) listDirectory(directory layout.Directory) ([]string, error) {
 	names, err := recovery.ListEntries(directory)
-	if recovery.IsBadSector(err) {
+	if fileutil.IsUnreadable(err) {
 		r.hasUnlistedFiles, err = true, nil
 	}
 	return names, err
