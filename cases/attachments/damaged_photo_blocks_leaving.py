@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One bit of a photo that is not yet uploaded flips on an offline tablet, which is then moved from "north" to "south". The operator does what
+"""One bit in each copy of a photo that is not yet uploaded flips on an offline tablet, which is then moved from "north" to "south". The operator does what
 docs/attachments.md says about a damaged pinned file, and deletes the key that refers to it: on the tablet if it may, and on the relay.
 
 Expected: within 60 s the tablet has left "north", and "status --until-current" succeeds on it.
@@ -61,8 +61,10 @@ with set_up_phase():
     wait_for_dataset([relay, tablet], "north")
     tablet.call("PUT", "/v1/sync-mode", b'{"mode":"off"}')
     tablet.call("PUT", f"/v1/datasets/north/attachments/{KEY}", PHOTO)
-    with open(glob.glob(f"{tablet.data_directory}/datasets/north/pinned/*-{len(PHOTO)}")[0], "r+b") as file:
-        os.pwrite(file.fileno(), bytes([PHOTO[70_000] ^ 1]), 70_000)
+    # An intact second copy would repair the pinned one.
+    for path in glob.glob(f"{tablet.data_directory}/datasets/north/**/*-{len(PHOTO)}", recursive=True):
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), bytes([PHOTO[70_000] ^ 1]), 70_000)
     if IS_CONTROL:
         delete_key()
     grant_datasets(relay, tablet.name, "--write", "south")
