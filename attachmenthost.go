@@ -29,7 +29,7 @@ func (n *Node) openAttachments(run *instance.Run) (err error) {
 	run.Replica.ShareDiskGrowth(&n.diskGrowth, n.name)
 	run.Attachments, err = attachment.Open(run.Running, attachment.Config{
 		Host: attachmentHost{n, run}, Exchange: run.Replica.GetFiles(), Directory: layout.Directory{FS: fileutil.Disk, Path: n.options.DataDirectory},
-		IsRelay: n.isRelay(), CacheBytes: attachmentCacheBytes, RetentionAge: max(0, n.options.RetentionAge), Logger: n.logger,
+		DatasetName: n.name, IsRelay: n.isRelay(), CacheBytes: attachmentCacheBytes, RetentionAge: max(0, n.options.RetentionAge), Logger: n.logger,
 	})
 	run.Replica.SetAttachments(run.Attachments)
 	return err
@@ -80,7 +80,7 @@ func (h attachmentHost) WaitForConfirmation(ctx context.Context, blockCount uint
 }
 
 // ScanValues goes on after a value that it cannot read, and then returns that error.
-func (h attachmentHost) ScanValues(ctx context.Context, visit func(value []byte)) (end uint64, err error) {
+func (h attachmentHost) ScanValues(ctx context.Context, visit attachment.ValueVisitor) (end uint64, err error) {
 	// Each page has a view of its own, so that the scan keeps no memtable and no log file for long.
 	const pageKeyCount = 16 << 10
 	end = h.Store.View().End
@@ -102,7 +102,7 @@ func (h attachmentHost) ScanValues(ctx context.Context, visit func(value []byte)
 					continue
 				}
 				if content, err := scanner.ReadContent(entry); err == nil {
-					visit(content.Value)
+					visit(content.Value, time.UnixMilli(int64(entry.Version.Time)))
 				} else {
 					readError = err
 				}
@@ -114,7 +114,7 @@ func (h attachmentHost) ScanValues(ctx context.Context, visit func(value []byte)
 	return end, errors.Join(err, readError)
 }
 
-func (h attachmentHost) ReadNewValues(ctx context.Context, position uint64, visit func(value []byte)) (end uint64, err error) {
+func (h attachmentHost) ReadNewValues(ctx context.Context, position uint64, visit attachment.ValueVisitor) (end uint64, err error) {
 	for view := h.Store.View(); position < view.End && ctx.Err() == nil; {
 		if view.IsInHole(position) {
 			return position, attachment.ErrLogGap
@@ -124,8 +124,9 @@ func (h attachmentHost) ReadNewValues(ctx context.Context, position uint64, visi
 			return position, err
 		}
 		for ; position < source.Range().End; position++ {
-			for _, operation := range source.Blocks[position-source.First].Operations {
-				visit(operation.Value)
+			merged := &source.Blocks[position-source.First]
+			for _, operation := range merged.Operations {
+				visit(operation.Value, time.UnixMilli(int64(max(merged.Time, operation.Time))))
 			}
 		}
 	}

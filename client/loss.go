@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
@@ -11,6 +12,13 @@ import (
 // AcknowledgeLoss is dagkv.Node.AcknowledgeLoss.
 func (c *Client) AcknowledgeLoss(ctx context.Context) error {
 	return c.download(ctx, call{method: http.MethodPost, path: "/v1/acknowledge-loss"}, io.Discard)
+}
+
+// AcknowledgeMissingAttachments is dagkv.Node.AcknowledgeMissingAttachments.
+func (c *Client) AcknowledgeMissingAttachments(ctx context.Context) (count int, err error) {
+	var response protocol.AcknowledgeAttachmentsResponse
+	err = c.exchangeJSON(ctx, call{method: http.MethodPost, path: "/v1/acknowledge-loss", query: url.Values{"attachments": {"true"}}}, &response)
+	return response.AcknowledgedAttachments, err
 }
 
 // DropStaged is dagkv.Node.DropStaged.

@@ -323,12 +323,20 @@ paths:
     post:
       operationId: acknowledgeLoss
       summary: End the health code lost_writes
+      parameters:
+        - name: attachments
+          in: query
+          description: Instead let a relay's backups omit the attachments from before its set-up, restore or upgrade that it lacks now, until they arrive.
+          schema: {type: boolean}
       responses:
-        "200": {description: The node reports no lost writes., content: {application/json: {schema: {type: object}}}}
+        "200":
+          description: The node reports no lost writes, or has acknowledged that many attachments.
+          content: {application/json: {schema: {type: object, properties: {acknowledged_attachments: {type: integer}}}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/force-ready:
     parameters:
@@ -1469,7 +1477,7 @@ components:
         pinned_attachment_bytes: {type: integer, description: "That, and the content that only one of several relays holds. /v1/until-current waits for it."}
         attachments_refused: {type: boolean, description: A relay has had no room for an attachment in the last 30 s.}
         missing_attachments: {type: integer, description: Attachments that a value refers to and a relay does not have. It is 0 on a tablet.}
-        lost_attachments: {type: integer, description: "Missing attachments that are gone from the disk, or that no peer has sent for 3 days."}
+        lost_attachments: {type: integer, description: "Missing attachments that are gone from the disk, or that no peer has sent for 3 days. That is 10 minutes for one from before the relay's set-up, restore or upgrade."}
         damaged_attachments: {type: integer, description: Attachments that have failed a hash and are not yet repaired.}
         unconfirmed_blocks: {type: integer, description: "Local writes that no relay is known to hold, although another tablet may. It is 0 on a relay."}
         no_relay_since: {type: string, format: date-time, description: When a tablet lost its last route to a relay. It is absent while there is one.}

@@ -16,7 +16,15 @@ func newAcknowledgeLossCommand() *cobra.Command {
 		Short: "End a running node's report of writes that damage has destroyed",
 		Args:  requireArguments(0, 0),
 	}
+	isOfAttachments := command.Flags().Bool("attachments", false, "instead let a relay's backups omit the attachments that it has lacked since its set-up, restore or upgrade")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		if *isOfAttachments {
+			count, err := session.AcknowledgeMissingAttachments(ctx)
+			if err != nil {
+				return err
+			}
+			return session.output.printResult(protocol.AcknowledgeAttachmentsResponse{AcknowledgedAttachments: count}, "backups omit %d more attachments until they arrive", count)
+		}
 		if err := session.AcknowledgeLoss(ctx); err != nil {
 			return err
 		}

@@ -22,10 +22,7 @@ const backupCopyTimeout = time.Minute
 // and files.ErrUnavailable while a relay lacks what a connected relay has, or what it may have had on an earlier disk.
 func (s *Service) LinkCheckedFiles(ctx context.Context, links layout.Directory) error {
 	s.findLostPins()
-	if _, err := s.detectUse(ctx); err != nil {
-		return err
-	}
-	if err := s.refreshRecord(ctx, true); err != nil {
+	if err := s.rescanRecord(ctx); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.waitForRefill(ctx), s.checkRecord()); err != nil {
@@ -64,16 +61,21 @@ func (s *Service) LinkCheckedFiles(ctx context.Context, links layout.Directory) 
 
 // checkRecord fails if a referenced file is damaged or lost, or may be lost.
 func (s *Service) checkRecord() error {
+	var unknown []files.Ref
 	for _, file := range s.copyRecord() {
-		if file.State == StateUnknown {
-			return fmt.Errorf("%w: the attachment %s has been missing since this relay was set up, restored or upgraded, so an earlier backup may have its last copy; "+
-				"connect its device, copy it from that backup into attachments/, or delete the keys that refer to it", files.ErrUnavailable, file.Ref)
-		}
 		if file.State.wasStored() {
 			return fmt.Errorf("%w: the attachment %s is damaged or lost, and not yet repaired; run dagkv verify", files.ErrDamaged, file.Ref)
+		} else if file.State == StateUnknown {
+			unknown = append(unknown, file.Ref)
 		}
 	}
-	return nil
+	if len(unknown) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: this relay lacks %d of the attachments from before it was set up, restored or upgraded, such as %s. "+
+		"If an earlier backup has them, copy its attachments/ and pinned/ files into the dataset's attachments/. Otherwise connect their devices, "+
+		`or keep that backup and run "dagkv acknowledge-loss --attachments --dataset %s", which changes no key and lets backups omit them until they arrive`,
+		files.ErrUnavailable, len(unknown), unknown[0], s.config.DatasetName)
 }
 
 // linkRepairedFiles takes the files that were damaged at their first reading. Those that still are have no reference.

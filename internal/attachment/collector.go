@@ -35,6 +35,8 @@ type collector struct {
 	scannedAt, earliestScan time.Time
 	isScanRequested         bool
 	firstScannedAt          time.Time
+	// inventoryStart is when the first scan of this directory began. The file of an older reference may have been on an earlier disk.
+	inventoryStart time.Time
 	// isFollowing says that the missing files reflect the log below position.
 	isFollowing bool
 	position    uint64
@@ -83,10 +85,18 @@ func (s *Service) hasLostFiles() bool {
 	return s.record.counts[StateLost] > 0
 }
 
+// classifyAbsence returns the state of a file that this directory has never had, for a reference of the time writtenAt.
+func (c *collector) classifyAbsence(writtenAt time.Time) State {
+	if writtenAt.Before(c.inventoryStart) {
+		return StateUnknown
+	}
+	return StateAbsent
+}
+
 // followLog adds the references in the new blocks to the record, unless the relay has their files.
 func (s *Service) followLog() (err error) {
 	c := &s.collector
-	position, err := s.host.ReadNewValues(s.ctx, c.position, func(value []byte) {
+	position, err := s.host.ReadNewValues(s.ctx, c.position, func(value []byte, writtenAt time.Time) {
 		for ref := range FindReferences(value) {
 			s.mutex.Lock()
 			wasMarked := c.isMarked(ref)
@@ -94,7 +104,7 @@ func (s *Service) followLog() (err error) {
 			s.record.renewNumber(ref)
 			s.mutex.Unlock()
 			// The inventory omits a marked file.
-			if s.checkFile(ref, StateAbsent); wasMarked && s.Has(ref) {
+			if s.checkFile(ref, c.classifyAbsence(writtenAt)); wasMarked && s.Has(ref) {
 				s.mutex.Lock()
 				s.recordStored(ref)
 				s.mutex.Unlock()
@@ -107,10 +117,14 @@ func (s *Service) followLog() (err error) {
 
 // scanReferences compares the record with the state and the disk, marks the unreferenced files, and collects if mayCollect holds.
 func (s *Service) scanReferences() error {
-	c, start, referenced := &s.collector, time.Now(), make(map[files.Ref]bool)
+	c, start, referenced := &s.collector, time.Now(), make(map[files.Ref]State)
 	mayCollect := s.mayCollect()
 	_ = s.appendInventory() // The end of the pass reports a failure.
 	saved := s.readInventory()
+	// A start in the future is from a clock that has since been corrected.
+	if c.inventoryStart = saved.start; !saved.stored[scanMarker] || saved.start.After(start) {
+		c.inventoryStart = start.Truncate(time.Millisecond)
+	}
 	s.mutex.Lock()
 	c.used = make(map[files.Ref]bool)
 	unsavedBytes := len(s.record.unsaved)
@@ -120,9 +134,11 @@ func (s *Service) scanReferences() error {
 		defer s.mutex.Unlock()
 		c.used = nil
 	}()
-	position, scanError := s.host.ScanValues(s.ctx, func(value []byte) {
+	position, scanError := s.host.ScanValues(s.ctx, func(value []byte, writtenAt time.Time) {
 		for ref := range FindReferences(value) {
-			referenced[ref] = true
+			if referenced[ref] != StateUnknown {
+				referenced[ref] = c.classifyAbsence(writtenAt)
+			}
 		}
 	})
 	pinned, pinnedError := s.pinned.List()
@@ -155,14 +171,14 @@ func (s *Service) scanReferences() error {
 	return nil
 }
 
-// checkReferenced adds the referenced files that this relay lacks to the record. entries is a listing of the stores, and saved precedes it.
-func (s *Service) checkReferenced(referenced map[files.Ref]bool, entries []files.Entry, saved inventory) {
+// checkReferenced adds the referenced files that this relay lacks to the record. referenced has the results of classifyAbsence.
+// entries is a listing of the stores, and saved precedes it.
+func (s *Service) checkReferenced(referenced map[files.Ref]State, entries []files.Entry, saved inventory) {
 	for _, entry := range entries {
 		saved.stored[entry.Ref] = saved.stored[entry.Ref] || !entry.IsPartial
 	}
 	var isChanged bool
-	for ref := range referenced {
-		state := StateAbsent
+	for ref, state := range referenced {
 		if saved.stored[ref] || saved.missing[ref].State.wasStored() {
 			state = StateLost
 		} else if !saved.stored[scanMarker] {
@@ -182,13 +198,13 @@ func (s *Service) checkReferenced(referenced map[files.Ref]bool, entries []files
 }
 
 // markUnreferenced follows a complete scan. It keeps the mark of a file that has not yet arrived, and gives up an absent file without a reference.
-func (s *Service) markUnreferenced(referenced map[files.Ref]bool, entries []files.Entry) {
+func (s *Service) markUnreferenced(referenced map[files.Ref]State, entries []files.Entry) {
 	c, newMark := &s.collector, makeMark(0)
-	isUnreferenced := func(ref files.Ref) bool { return !referenced[ref] && !c.used[ref] }
+	isUnreferenced := func(ref files.Ref) bool { return referenced[ref] == stateStored && !c.used[ref] }
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ref := range c.marks {
-		if referenced[ref] {
+		if referenced[ref] != stateStored {
 			c.removeMark(ref)
 		}
 	}

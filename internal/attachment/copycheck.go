@@ -159,7 +159,7 @@ func (s *Service) findReferenced(ctx context.Context, refs []files.Ref) (map[fil
 	for _, ref := range refs {
 		referenced[ref] = false
 	}
-	_, err := s.host.ScanValues(ctx, func(value []byte) {
+	_, err := s.host.ScanValues(ctx, func(value []byte, _ time.Time) {
 		for ref := range FindReferences(value) {
 			if _, isListed := referenced[ref]; isListed {
 				referenced[ref] = true

@@ -23,18 +23,18 @@ import (
 const (
 	// inventoryFileName is in the directory of the pinned files, so that it outlasts that of the others.
 	inventoryFileName = "INVENTORY"
-	// An entry has the ID, the size, the Unix time of MissingFile.Since, the state and a CRC-32.
+	// An entry has the ID, the size, MissingFile.Since in Unix milliseconds, the state and a CRC-32.
 	inventoryEntryBytes = sha256.Size + 4 + 8 + 1 + crc32.Size
 )
 
-// scanMarker is no valid file. A relay's inventory lists it as stored once a scan has compared all references with the disk.
+// scanMarker is no valid file. A relay's inventory lists it as stored once a scan has compared all references with the disk, with collector.inventoryStart.
 var scanMarker files.Ref
 
 func compareRefs(a, b files.Ref) int { return bytes.Compare(a.ID[:], b.ID[:]) }
 
 func appendInventoryEntry(buffer []byte, file MissingFile) []byte {
 	entry := binary.BigEndian.AppendUint32(slices.Clone(file.ID[:]), uint32(file.Size))
-	entry = binary.BigEndian.AppendUint64(entry, uint64(file.Since.Unix()))
+	entry = binary.BigEndian.AppendUint64(entry, uint64(file.Since.UnixMilli()))
 	return append(buffer, appendChecksum(append(entry, byte(file.State)))...)
 }
 
@@ -44,7 +44,7 @@ func parseInventoryEntry(entry []byte) (file MissingFile, isValid bool) {
 		return file, false
 	}
 	fields := entry[copy(file.ID[:], entry):]
-	file.Size, file.Since, file.State = int64(binary.BigEndian.Uint32(fields)), time.Unix(int64(binary.BigEndian.Uint64(fields[4:])), 0), State(fields[12])
+	file.Size, file.Since, file.State = int64(binary.BigEndian.Uint32(fields)), time.UnixMilli(int64(binary.BigEndian.Uint64(fields[4:]))), State(fields[12])
 	return file, file.State < stateCount
 }
 
@@ -55,19 +55,23 @@ func (s *Service) getInventoryDirectory() layout.Directory {
 // inventory is what was read of the file.
 type inventory struct {
 	checksum [sha256.Size]byte
-	stored   map[files.Ref]bool
-	missing  map[files.Ref]MissingFile
+	// start is the time of the scanMarker.
+	start   time.Time
+	stored  map[files.Ref]bool
+	missing map[files.Ref]MissingFile
 }
 
 // readInventory skips what is damaged or unreadable.
 func (s *Service) readInventory() inventory {
 	content, _ := fileutil.ReadFile(s.config.Directory.FS, s.getInventoryDirectory().Join(inventoryFileName))
-	result := inventory{sha256.Sum256(content), make(map[files.Ref]bool), make(map[files.Ref]MissingFile)}
+	result := inventory{checksum: sha256.Sum256(content), stored: make(map[files.Ref]bool), missing: make(map[files.Ref]MissingFile)}
 	for entry := range slices.Chunk(content, inventoryEntryBytes) {
 		switch file, isValid := parseInventoryEntry(entry); {
 		case !isValid:
 		case file.State == stateStored:
-			result.stored[file.Ref] = true
+			if result.stored[file.Ref] = true; file.Ref == scanMarker {
+				result.start = file.Since
+			}
 			delete(result.missing, file.Ref)
 		default:
 			result.missing[file.Ref] = file
@@ -136,7 +140,7 @@ func (s *Service) dropSavedChanges(byteCount int) {
 func (s *Service) compactInventory(saved inventory, entries []files.Entry, savedBytes int) error {
 	var content []byte
 	if s.config.IsRelay {
-		content = appendInventoryEntry(nil, MissingFile{Ref: scanMarker})
+		content = appendInventoryEntry(nil, MissingFile{Ref: scanMarker, Since: s.collector.inventoryStart})
 	}
 	s.mutex.Lock()
 	for _, entry := range entries {

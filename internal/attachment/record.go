@@ -28,7 +28,7 @@ const (
 	StateLost
 	// StateDamaged is that of a file that has failed a read.
 	StateDamaged
-	// StateUnknown is that of a file that was absent at the first scan of this directory. It may have been lost with an earlier disk.
+	// StateUnknown is that of an absent file with a reference from before the first scan of this directory. It may have been lost with an earlier disk.
 	StateUnknown
 	stateCount
 )
@@ -196,6 +196,31 @@ func (s *Service) recordDamage() {
 	}
 }
 
+// AcknowledgeUnknown gives each file with StateUnknown the state StateAbsent, so that backups omit it until it arrives.
+func (s *Service) AcknowledgeUnknown(ctx context.Context) (count int, err error) {
+	if err := s.rescanRecord(ctx); err != nil {
+		return 0, err
+	}
+	s.mutex.Lock()
+	for _, entry := range slices.Collect(maps.Values(s.record.entries)) {
+		if entry.State == StateUnknown {
+			s.record.setState(entry.Ref, StateAbsent, entry.Since)
+			count++
+		}
+	}
+	s.mutex.Unlock()
+	// That pass saves the change. If it cannot, a restart only makes the backups fail again.
+	return count, s.refreshRecord(ctx, false)
+}
+
+// rescanRecord returns once a relay that is ready has compared the record with the state and the disk.
+func (s *Service) rescanRecord(ctx context.Context) error {
+	if err := s.detectUse(ctx); err != nil {
+		return err
+	}
+	return s.refreshRecord(ctx, true)
+}
+
 // copyRecord returns the oldest first. It omits the damaged files that no value refers to.
 func (s *Service) copyRecord() (missing []MissingFile) {
 	s.mutex.Lock()
@@ -211,15 +236,15 @@ func (s *Service) copyRecord() (missing []MissingFile) {
 }
 
 // detectUse starts the service on a relay whose state has a reference, although neither it nor a peer has had a file.
-func (s *Service) detectUse(ctx context.Context) (isInUse bool, err error) {
+func (s *Service) detectUse(ctx context.Context) error {
 	s.mutex.Lock()
-	isInUse = s.isInUse
+	isInUse := s.isInUse
 	s.mutex.Unlock()
 	if isInUse || !s.config.IsRelay {
-		return isInUse, nil
+		return nil
 	}
 	// A value that cannot be read is damage of the store, which reports it.
-	_, _ = s.host.ScanValues(ctx, func(value []byte) {
+	_, _ = s.host.ScanValues(ctx, func(value []byte, _ time.Time) {
 		for range FindReferences(value) {
 			isInUse = true
 		}
@@ -229,5 +254,5 @@ func (s *Service) detectUse(ctx context.Context) (isInUse bool, err error) {
 		defer s.mutex.Unlock()
 		s.recordUse()
 	}
-	return isInUse, context.Cause(ctx)
+	return context.Cause(ctx)
 }

@@ -19,20 +19,21 @@ import (
 type referringHost struct {
 	testHost
 	refs []files.Ref
+	ages map[files.Ref]time.Duration
 }
 
 func (*referringHost) IsReady() bool        { return true }
 func (*referringHost) IsCurrent() bool      { return false }
 func (*referringHost) ListRelays() []string { return []string{"other"} }
 
-func (h *referringHost) ScanValues(_ context.Context, visit func([]byte)) (uint64, error) {
+func (h *referringHost) ScanValues(_ context.Context, visit ValueVisitor) (uint64, error) {
 	for _, ref := range h.refs {
-		visit(FormatReference(ref))
+		visit(FormatReference(ref), time.Now().Add(-h.ages[ref]))
 	}
 	return 0, nil
 }
 
-func (*referringHost) ReadNewValues(context.Context, uint64, func([]byte)) (uint64, error) {
+func (*referringHost) ReadNewValues(context.Context, uint64, ValueVisitor) (uint64, error) {
 	return 0, nil
 }
 
@@ -47,7 +48,7 @@ func openRelay(t *testing.T, host *referringHost, retentionAge time.Duration) *S
 
 func TestInventoryKeepsTheTimeOfAnAbsenceAndSkipsDamagedEntries(t *testing.T) {
 	overdue, recent, lost := files.ComputeRef([]byte("overdue")), files.ComputeRef([]byte("recent")), files.ComputeRef([]byte("lost"))
-	host := &referringHost{testHost{disk: vfs.NewMem()}, []files.Ref{overdue, recent, lost}}
+	host := &referringHost{testHost: testHost{disk: vfs.NewMem()}, refs: []files.Ref{overdue, recent, lost}}
 	content := appendInventoryEntry(nil, MissingFile{Ref: recent})
 	content[0] ^= 1
 	content = appendInventoryEntry(content, MissingFile{Ref: scanMarker})
@@ -75,7 +76,7 @@ func TestFileThatIsAbsentAtTheFirstScanFailsBackupsUntilItsReferenceEnds(t *test
 	early, late := files.ComputeRef([]byte("early")), files.ComputeRef([]byte("late"))
 	disk := vfs.NewMem()
 	for _, refs := range [][]files.Ref{{early}, {early, late}, {late}} {
-		s := openRelay(t, &referringHost{testHost{disk: disk}, refs}, 0)
+		s := openRelay(t, &referringHost{testHost: testHost{disk: disk}, refs: refs}, 0)
 		var expected error
 		if slices.Contains(refs, early) {
 			expected = files.ErrUnavailable
@@ -87,11 +88,30 @@ func TestFileThatIsAbsentAtTheFirstScanFailsBackupsUntilItsReferenceEnds(t *test
 	}
 }
 
+func TestAcknowledgementCoversOnlyTheOldReferencesThatHaveArrived(t *testing.T) {
+	first, old, recent := files.ComputeRef([]byte("first")), files.ComputeRef([]byte("old")), files.ComputeRef([]byte("recent"))
+	disk, ages := vfs.NewMem(), map[files.Ref]time.Duration{old: time.Hour}
+	for _, step := range []struct {
+		refs         []files.Ref
+		unknownCount int
+	}{{[]files.Ref{first}, 1}, {[]files.Ref{first, recent}, 0}, {[]files.Ref{first, recent, old}, 1}, {[]files.Ref{first, recent, old}, 0}} {
+		s, links := openRelay(t, &referringHost{testHost{disk: disk}, step.refs, ages}, 0), layout.Directory{FS: disk, Path: "links"}
+		if err := s.LinkCheckedFiles(t.Context(), links); errors.Is(err, files.ErrUnavailable) != (step.unknownCount > 0) {
+			t.Errorf("%+v: the backup has returned %v", step, err)
+		}
+		count, err := s.AcknowledgeUnknown(t.Context())
+		requireNoError(t, errors.Join(err, s.LinkCheckedFiles(t.Context(), links)))
+		if status := s.GetStatus(); count != step.unknownCount || status.MissingCount != len(step.refs) {
+			t.Errorf("%+v: %d files were acknowledged, and the status is %+v", step, count, status)
+		}
+		s.Close()
+	}
+}
+
 func TestRelayContinuesTheRetentionOfAnotherRelay(t *testing.T) {
 	recent, expired, referenced := files.ComputeRef([]byte("recent")), files.ComputeRef([]byte("expired")), files.ComputeRef([]byte("referenced"))
-	s := openRelay(t, &referringHost{testHost{disk: vfs.NewMem()}, []files.Ref{referenced}}, time.Hour)
-	_, err := s.detectUse(t.Context())
-	requireNoError(t, errors.Join(err, s.waitForPass(t.Context())))
+	s := openRelay(t, &referringHost{testHost: testHost{disk: vfs.NewMem()}, refs: []files.Ref{referenced}}, time.Hour)
+	requireNoError(t, s.rescanRecord(t.Context()))
 	query := &wire.AttachmentQuery{HasAttachments: true, UnreferencedMilliseconds: []uint64{1_800_000, 3_600_000, 3_600_000}}
 	for _, ref := range []files.Ref{recent, expired, referenced} {
 		query.Files = append(query.Files, wire.FileRef{ID: ref.ID, Size: uint64(ref.Size)})

@@ -26,6 +26,9 @@ const diskFullDuration = 2 * stallTimeout
 // ErrLogGap is the result of Host.ReadNewValues where the log does not have the values.
 var ErrLogGap = errors.New("the log has a hole at that position")
 
+// ValueVisitor takes a value and the time of its version.
+type ValueVisitor func(value []byte, writtenAt time.Time)
+
 // Host is the node of a Service. The service holds none of its locks that AddPeer or Peer.Close need while it calls it.
 type Host interface {
 	// AdmitBytes returns an error unless the disk has room for byteCount more. isLocal marks the content of a local write.
@@ -48,15 +51,17 @@ type Host interface {
 	// WaitForConfirmation returns once confirmedCount has reached blockCount, or ctx has ended.
 	WaitForConfirmation(ctx context.Context, blockCount uint64)
 	// ScanValues visits the values of all live versions, as of the log position that it returns or later.
-	ScanValues(ctx context.Context, visit func(value []byte)) (end uint64, err error)
+	ScanValues(ctx context.Context, visit ValueVisitor) (end uint64, err error)
 	// ReadNewValues visits the values in the log from position on.
-	ReadNewValues(ctx context.Context, position uint64, visit func(value []byte)) (end uint64, err error)
+	ReadNewValues(ctx context.Context, position uint64, visit ValueVisitor) (end uint64, err error)
 }
 
 // Config configures a Service.
 type Config struct {
 	Host     Host
 	Exchange *files.Exchange
+	// DatasetName is for the commands that errors name.
+	DatasetName string
 	// Directory is that of the dataset.
 	Directory layout.Directory
 	IsRelay   bool

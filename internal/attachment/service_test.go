@@ -38,7 +38,7 @@ func (*testHost) IsCurrent() bool                                          { ret
 func (*testHost) IsIsolated() bool                                         { return false }
 func (*testHost) MayDownload() bool                                        { return true }
 func (*testHost) CountOwnBlocks() (writtenCount, confirmedCount uint64)    { return 0, 0 }
-func (*testHost) ScanValues(context.Context, func([]byte)) (uint64, error) { return 0, nil }
+func (*testHost) ScanValues(context.Context, ValueVisitor) (uint64, error) { return 0, nil }
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -35,10 +35,7 @@ func (s *Service) Verify(ctx context.Context, report func(error)) (checkedCount 
 			return checkedCount, err
 		}
 	}
-	if _, err := s.detectUse(ctx); err != nil {
-		return checkedCount, err
-	}
-	if err := s.refreshRecord(ctx, true); err != nil {
+	if err := s.rescanRecord(ctx); err != nil {
 		return checkedCount, err
 	}
 	for _, file := range s.copyRecord() {

@@ -118,7 +118,7 @@ func emitStatusMetrics(emit emitFunc, status *dagkv.Status) {
 	emit("erasure_overdue", "1 while the node stores values that its retention age should have removed.", convertBoolean(status.ErasureOverdue), nil)
 	emit("damaged_attachments", "Attachments that have failed a hash, and are not yet repaired.", float64(status.DamagedAttachments), nil)
 	emit("missing_attachments", "Referenced attachments that a relay does not have.", float64(status.MissingAttachments), nil)
-	emit("lost_attachments", "Missing attachments that have vanished from the disk, or that no peer has sent for 3 days.", float64(status.LostAttachments), nil)
+	emit("lost_attachments", "Missing attachments that have vanished from the disk, or that no peer has sent for 3 days. That is 10 minutes for one from before the relay's set-up, restore or upgrade.", float64(status.LostAttachments), nil)
 	emit("attachments_refused", "1 while a relay has no room for an attachment.", convertBoolean(status.AttachmentsRefused), nil)
 	emit("lost_blocks", "Blocks that damage has destroyed, until that is acknowledged.", float64(status.LostBlocks), nil)
 	emit("heads", "Merged blocks without a merged child.", float64(status.HeadCount), nil)

@@ -75,7 +75,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/versions/{key}", ofDataset, methods{get: {read, s.handleVersions}}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", ofDataset, methods{get: {read, s.withStreamLease(s.handleConflicts)}}, scanParameters},
 		{"/v1/staged", ofDataset, methods{get: {read, s.withMaintenanceSlot(s.handleStaged)}, remove: {admin, s.withMaintenanceSlot(s.handleDropStaged)}}, nil},
-		{"/v1/acknowledge-loss", ofDataset, methods{post: {admin, s.handleAcknowledgeLoss}}, nil},
+		{"/v1/acknowledge-loss", ofDataset, methods{post: {admin, s.handleAcknowledgeLoss}}, []string{"attachments"}},
 		{"/v1/force-ready", ofDataset | acrossDatasets | defaultsToAll, methods{post: {admin, s.handleForceReady}}, nil},
 		{"/v1/batch", ofDataset, methods{post: {write, s.handleBatch}}, writeParameters},
 		{"/v1/import", ofDataset, methods{post: {write, s.handleImport}}, append([]string{"batch_size", "overwrite", "skip_refused"}, writeParameters...)},

@@ -80,6 +80,7 @@ type Status struct {
 	DamagedAttachments int `json:"damaged_attachments"`
 	// MissingAttachments counts those that a value refers to and a relay does not have. It is 0 on a tablet.
 	// LostAttachments counts those of them that have vanished from its disk, or that no peer has sent for 3 days.
+	// That is 10 minutes for one from before the relay's set-up, restore or upgrade.
 	MissingAttachments int `json:"missing_attachments"`
 	LostAttachments    int `json:"lost_attachments"`
 	// AttachmentsRefused says that a relay has had no room for an attachment in the last 30 s.

@@ -9,8 +9,8 @@
 **Fix.** A file that is absent at the first complete scan of a directory has a state of its own. It fails backups until it arrives or loses its references, and is a warning after 10 minutes.
 A backup also looks for references on a relay that has never had a file.
 
-**Other places.** A restored or upgraded relay has no inventory either, and is treated alike. A reference that only reaches the relay after that scan still counts as an upload on its way.
+**Other places.** A restored or upgraded relay has no inventory either, and is treated alike. So is an older reference that [reaches the relay after that scan](late-reference-drops-attachment-from-backup.md).
 
-**Cost.** A photo on a tablet that is offline while a relay is set up or upgraded fails that relay's backups until it arrives. A backup of a dataset without attachments scans its values once.
+**Cost.** A photo on a tablet that is offline while a relay is set up or upgraded fails that relay's backups until it arrives or is [acknowledged](absent-tablet-stops-backups.md). A backup of a dataset without attachments scans its values once.
 
 **Tests.** `backup_of_refilled_relay_drops_attachments`, `TestFileThatIsAbsentAtTheFirstScanFailsBackupsUntilItsReferenceEnds`.

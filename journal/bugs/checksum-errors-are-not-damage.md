@@ -8,7 +8,7 @@
 
 **Fix.** `IsUnreadable` has both errors, and Windows's three for corrupt files and volumes. All callers therefore retry them, probe for an outage, and use the other copy.
 
-**Other places.** `recovery.IsBadSector` now equals it.
+**Other places.** `recovery.IsBadSector` then equalled it, and was removed.
 
 **Cost.** A damaged directory block takes the retries of a bad sector at a start.
 
