@@ -49,7 +49,8 @@ func measureNewTablet(ctx context.Context, source *relay, l link, newTablet func
 		return result, err
 	}
 	_, err = tablet.waitForStatus(ctx, func(status *dagkv.Status) bool {
-		if status.SnapshotBytes > snapshotBytes {
+		// A small snapshot can arrive and be installed between two polls.
+		if status.SnapshotBytes > snapshotBytes || result.transferSeconds == 0 && status.Counters.SnapshotsInstalled > 0 {
 			snapshotBytes, result.transferSeconds = status.SnapshotBytes, time.Since(start).Seconds()
 		}
 		return source.isReachedBy(status)

@@ -49,9 +49,14 @@ func waitForText(browser context.Context, t *testing.T, selector, text string) {
 func waitUntilScriptIsTrue(browser context.Context, t *testing.T, expression string) {
 	t.Helper()
 	// chromedp.Poll names an execution context, which right after a navigation may be that of the previous page.
-	for deadline := time.Now().Add(time.Minute); !evaluateScript[bool](browser, t, "Boolean("+expression+")"); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		// An evaluation fails if the page reloads during it.
+		isTrue, err := chromedp.Run(browser, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		if err == nil && isTrue {
+			return
+		}
 		if time.Now().After(deadline) {
-			t.Fatalf("%s never became true\n%.3000s", expression, evaluateScript[string](browser, t, "document.body.innerText"))
+			t.Fatalf("%s never became true; last error: %v\n%.3000s", expression, err, evaluateScript[string](browser, t, "document.body.innerText"))
 		}
 	}
 }

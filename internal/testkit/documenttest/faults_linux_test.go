@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -17,10 +19,12 @@ func TestPatchesSurviveFaults(t *testing.T) {
 	relay1 := f.startNode("relay-1", nil)
 	relay2 := f.startNode("relay-2", []*node{relay1})
 	tablet1 := f.startNode("tablet-1", []*node{relay1, relay2})
-	pruningTablet := f.startNode("tablet-2", []*node{relay1, relay2}, "--retention-bytes", "65536")
+	// A tablet prunes blocks that no relay has above twice its retention. That exceeds all patches, so only padding makes it prune.
+	pruningTablet := f.startNode("tablet-2", []*node{relay1, relay2}, "--retention-bytes", strconv.Itoa(4<<20))
 	leafTablet := f.startNode("tablet-3", []*node{pruningTablet})
 	load := startLoad(f)
 	load.waitForPatches(f.nodes...)
+	f.pruneLog(pruningTablet, relay1)
 
 	t.Log("SIGKILL")
 	for _, group := range [][]*node{{relay1, pruningTablet}, {relay2, tablet1, leafTablet}} {
@@ -28,6 +32,9 @@ func TestPatchesSurviveFaults(t *testing.T) {
 			n.Kill()
 		}
 		load.waitForPatches(f.listOtherNodes(group...)...)
+		if !slices.Contains(group, pruningTablet) {
+			f.pruneLog(pruningTablet, relay1)
+		}
 		for _, n := range group {
 			requireNoError(t, n.Start())
 		}
@@ -38,6 +45,7 @@ func TestPatchesSurviveFaults(t *testing.T) {
 	requireNoError(t, relay1.Process().Pause(), tablet1.Process().Pause())
 	load.waitForPatches(f.listOtherNodes(relay1, tablet1)...)
 	requireNoError(t, relay1.Process().Resume(), tablet1.Process().Resume())
+	f.pruneLog(pruningTablet, relay1)
 	load.waitForPatches(f.nodes...)
 
 	t.Log("partition, until the only peer of tablet-3 has pruned what it lacks")
@@ -45,13 +53,8 @@ func TestPatchesSurviveFaults(t *testing.T) {
 		n.setPartitioned(true)
 	}
 	load.waitForPatches(f.nodes...)
-	mergedCount := f.getStatus(pruningTablet).MergedBlocks
 	snapshotCount := f.getStatus(leafTablet).Counters.SnapshotsInstalled
-	f.waitUntil("tablet-2 has pruned", func() bool {
-		_, err := pruningTablet.api.Put(f.ctx, "padding", generatePadding())
-		requireNoError(t, err)
-		return f.getStatus(pruningTablet).PrunedBlocks > mergedCount
-	})
+	f.pruneLog(pruningTablet, relay1)
 	for _, n := range []*node{relay2, tablet1, leafTablet} {
 		n.setPartitioned(false)
 		requireNoError(t, n.api.NotifyNetworkChanged(f.ctx))
@@ -66,6 +69,7 @@ func TestPatchesSurviveFaults(t *testing.T) {
 		// A write that is on one disk only is lost with that disk, so the load stops until the process is dead.
 		load.suspendWhile(func() {
 			f.waitUntilConverged()
+			f.waitUntil("relay-1 has the whole history", func() bool { return !f.getStatus(relay1).HistoryIncomplete })
 			n.Kill()
 		})
 		requireNoError(t, os.RemoveAll(n.Config.DataDirectory), n.Start())

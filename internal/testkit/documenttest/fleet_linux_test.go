@@ -122,9 +122,22 @@ func (f *fleet) waitUntilConverged() {
 	})
 }
 
+// pruneLog returns once n has pruned all blocks that it had. Each write awaits its merge on relay, so n prunes none that relay lacks.
+func (f *fleet) pruneLog(n, relay *node) {
+	f.t.Helper()
+	mergedCount := f.getStatus(n).MergedBlocks
+	f.waitUntil(n.name+" has pruned", func() bool {
+		result, err := n.api.Put(f.ctx, "padding", generatePadding())
+		requireNoError(f.t, err)
+		_, err = relay.api.Get(f.ctx, "padding", client.WithAfter(result.Block), client.WithTimeout(hangTimeout))
+		requireNoError(f.t, err)
+		return f.getStatus(n).PrunedBlocks > mergedCount
+	})
+}
+
 // generatePadding returns an incompressible value, which makes a log exceed its retention.
 func generatePadding() []byte {
-	value := make([]byte, 32<<10)
+	value := make([]byte, 512<<10)
 	_, _ = rand.Read(value)
 	return value
 }
