@@ -144,7 +144,10 @@ func (p *Planner) admitLink(link *Link, now time.Time) error {
 	case existing.state <= linkOpen && !p.shouldReplace(existing, link):
 		return ErrDuplicate
 	default:
-		p.reportSharedName(existing, link, now)
+		// The replaced process redials at once after a useful link, and would end each link of the other before that has synced.
+		if p.detectSharedName(existing, link, now) && existing.state <= linkOpen && now.Sub(existing.startTime) < minSharedNameTurn {
+			return ErrDuplicate
+		}
 		existing.closeOnPurpose()
 		p.unlistLink(existing)
 	}
@@ -178,16 +181,21 @@ func (p *Planner) shouldReplace(existing, candidate *Link) bool {
 	}
 }
 
-// reportSharedName warns when a process returns after another of its name replaced it, which no restart explains.
-func (p *Planner) reportSharedName(existing, candidate *Link, now time.Time) {
+// minSharedNameTurn is how long a link lasts before the process of the same name that it has replaced may replace it.
+const minSharedNameTurn = 5 * time.Second
+
+// detectSharedName reports and logs whether a process returns after another of its name replaced it, which no restart explains.
+func (p *Planner) detectSharedName(existing, candidate *Link, now time.Time) bool {
 	if candidate.IsOutbound() || !existing.hasHello || candidate.hello.incarnation == existing.hello.incarnation {
-		return
+		return false
 	}
 	candidate.replacedIncarnation = existing.hello.incarnation
-	if candidate.hello.incarnation == existing.replacedIncarnation && p.failures.allowWarning(now) {
+	isShared := candidate.hello.incarnation == existing.replacedIncarnation
+	if isShared && p.failures.allowWarning(now) {
 		p.logger.Warn("two running devices share a name and keep disconnecting each other; enrol one under a new name",
 			"device", candidate.peer.Name, "address", candidate.peer.RemoteAddress, "other_address", existing.peer.RemoteAddress)
 	}
+	return isShared
 }
 
 // RemoveLink forgets a link whose connection has ended with err, after syncByteCount bytes of sync messages.
