@@ -21,7 +21,7 @@ func (x *exchange) parseStart(defaultGracePeriod time.Duration) (remotecall.Star
 		if hasGracePeriod || x.query.Has(protocol.TicketAgeParameter) {
 			return remotecall.Start{}, protocol.Errorf(dagkv.ErrInvalid, "ticket_age and grace_period require the parameter ticket")
 		}
-		return remotecall.Start{Ticket: x.arrivalTicket, HasGracePeriod: true, GracePeriod: defaultGracePeriod}, nil
+		return remotecall.Start{Ticket: x.arrivalTicket, HasGracePeriod: true, GracePeriod: defaultGracePeriod, AwaitedWrites: x.query["after"]}, nil
 	}
 	text := x.query.Get(protocol.TicketParameter)
 	ticket, isValid := remotecall.ParseTicket(text)
@@ -34,5 +34,5 @@ func (x *exchange) parseStart(defaultGracePeriod time.Duration) (remotecall.Star
 	}
 	ticket.Time = ticket.Time.Add(age)
 	gracePeriod, err := x.parseDuration(protocol.GracePeriodParameter, 0)
-	return remotecall.Start{Ticket: ticket, IsFromClient: true, HasGracePeriod: hasGracePeriod, GracePeriod: gracePeriod}, err
+	return remotecall.Start{Ticket: ticket, IsFromClient: true, HasGracePeriod: hasGracePeriod, GracePeriod: gracePeriod, AwaitedWrites: x.query["after"]}, err
 }

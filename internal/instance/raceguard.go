@@ -39,7 +39,35 @@ func (g *Gate) NewRaceGuard(ctx context.Context) *store.RaceGuard {
 	}
 	guard := store.NewRaceGuard(start.Position, protectedFrom)
 	guard.ConfirmationCount, guard.KeepsBackdated = confirmationCount, isOfRun && start.HasGracePeriod && start.GracePeriod == 0
+	if guard.KeepsBackdated && len(start.AwaitedWrites) > 0 {
+		guard.AwaitedEnd = g.findAwaitedEnd(run, start.AwaitedWrites)
+	}
 	return guard
+}
+
+// findAwaitedEnd returns the log position after the merged blocks that have the given positions or CIDs.
+func (g *Gate) findAwaitedEnd(run *Run, writes []string) (end uint64) {
+	// After an error the versions stay conflicts.
+	_ = g.UseRun(run, func() error {
+		for _, write := range writes {
+			ref, err := api.ParseWriteRef(write)
+			if err != nil {
+				continue // It is empty.
+			}
+			position, isFound, err := run.Store.FindPosition(ref.ID)
+			if err != nil {
+				return err
+			}
+			// The versions of a snapshot do not have the positions of their blocks.
+			if horizonEnd := run.Store.View().Horizon.End; !isFound || position < horizonEnd {
+				end = max(end, horizonEnd)
+			} else {
+				end = max(end, position+1)
+			}
+		}
+		return nil
+	})
+	return end
 }
 
 // GetWriteTime dates a remote write at the last time at which its caller is known to have waited for it,

@@ -42,6 +42,8 @@ type Start struct {
 	// HasGracePeriod exempts the versions that are dated before Ticket.Time plus GracePeriod.
 	HasGracePeriod bool
 	GracePeriod    time.Duration
+	// AwaitedWrites has the positions or CIDs of the merged blocks that the call is to follow, although they may have merged after Ticket.Position.
+	AwaitedWrites []string
 	// GetAge, unless nil, returns how long after Ticket.Time the caller of a stream is known to have continued it.
 	GetAge func() time.Duration
 }

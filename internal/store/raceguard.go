@@ -24,6 +24,8 @@ type RaceGuard struct {
 	// KeepsBackdated says that a put or a delete does not supersede a version that merges after the start and is dated before it,
 	// since a slow clock may have dated that. It stays a conflict, as if it had replicated after the request.
 	KeepsBackdated bool
+	// AwaitedEnd is the log position after the blocks for which the request has waited. KeepsBackdated applies from there on.
+	AwaitedEnd uint64
 
 	// startPosition excludes the versions that were visible at the start, even if a wrong clock has dated them later.
 	startPosition uint64
@@ -48,7 +50,7 @@ func (g *RaceGuard) IsProtectedTime(timeMillis uint64) bool {
 
 // IsProtected reports whether a write at a log position, dated timeMillis, may be newer than the request. g may be nil.
 func (g *RaceGuard) IsProtected(position, timeMillis uint64) bool {
-	return g != nil && position >= g.startPosition && (g.KeepsBackdated || g.IsProtectedTime(timeMillis))
+	return g != nil && position >= g.startPosition && (g.KeepsBackdated && position >= g.AwaitedEnd || g.IsProtectedTime(timeMillis))
 }
 
 // Covers reports whether g protects every version that other does.
@@ -69,7 +71,7 @@ func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, writes *wr
 			g.IsProtectedTime(writes.limiter.getStartMillis(operation.Key, entry.Version)) {
 			return fmt.Errorf("%w: key %.64q has the newer version %s", ErrNewerVersion, operation.Key, entry.Version)
 		}
-		if g.KeepsBackdated && operation.ReplacedTime == math.MaxInt64 {
+		if g.KeepsBackdated && entry.Position >= g.AwaitedEnd && operation.ReplacedTime == math.MaxInt64 {
 			operation.Kept = append(operation.Kept, entry.Version)
 		}
 	}
