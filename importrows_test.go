@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/keyvalue"
 	"github.com/norvane/dagkv/internal/remotecall"
 	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
@@ -89,6 +90,22 @@ func TestDelayedImportAndRevertKeepALaterWriteOfASlowClock(t *testing.T) {
 		requireNoError(t, err)
 	}
 	requireLiveValues(t, node, "reverted", "later", "first")
+}
+
+func TestImportSupersedesOnlyTheBackdatedWritesThatItHasAwaited(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+	start := remotecall.Start{Ticket: tablet.IssueTicket(), IsFromClient: true, HasGracePeriod: true}
+	start.AwaitedWrites = []string{string(putValue(t, relay, "awaited", "first").Position)}
+	putValue(t, relay, "later", "first")
+	waitForLaterClock(t, relay, "later")
+	start.Time = time.Now()
+	copyHistory(t, relay, tablet)
+	requireNoError(t, importRows(remotecall.WithStart(t.Context(), start), tablet, makePutRow("awaited", "second"), makePutRow("later", "second")))
+	requireLiveValues(t, tablet, "awaited", "second")
+	requireLiveValues(t, tablet, "later", "second", "first")
 }
 
 func TestReplayOfStagedWritesHidesNoOtherWrite(t *testing.T) {
@@ -180,5 +197,30 @@ func TestImportSavesTheCompleteBatchesOfAnIdleInput(t *testing.T) {
 	}, 2)
 	if blockCount := node.Status().MergedBlocks - before; err != nil || saved != 6 || blockCount != 3 {
 		t.Errorf("Import = %d, %v in %d blocks, expected 6 in 3", saved, err, blockCount)
+	}
+}
+
+func TestImportSkipsDeletesAfterASkippedValue(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	patchDocument(t, node, "patched", `{"note":"kept"}`, nil)
+	for _, key := range []string{"before", "same-group", "later-group"} {
+		putValue(t, node, key, "open")
+	}
+	rows := []dagkv.Operation{
+		{Key: "patched", Delete: true}, {Key: "before", Delete: true}, makePutRow("patched", "renamed"), {Key: "same-group", Delete: true},
+	}
+	for index := range 2 * keyvalue.ImportGroupOperations {
+		rows = append(rows, makePutRow(fmt.Sprint("new/", index), "open"))
+	}
+	rows = append(rows, dagkv.Operation{Key: "later-group", Delete: true, Overwrite: true}, makePutRow("last", "open"))
+	var skipped []int
+	_, err := node.ImportWithSkips(t.Context(), yieldOperations(rows, nil), 100, func(index int, _ error) { skipped = append(skipped, index) })
+	requireNoError(t, err)
+	if expected := []int{0, 2, 3, len(rows) - 2}; !slices.Equal(skipped, expected) {
+		t.Errorf("the skipped rows are %v, expected %v", skipped, expected)
+	}
+	requireLiveValues(t, node, "before", "")
+	for _, key := range []string{"same-group", "later-group", "last"} {
+		requireLiveValues(t, node, key, "open")
 	}
 }

@@ -89,6 +89,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 
 // ImportWithSkips is Import, except that it continues after an operation that the state of its key refuses. It passes the index and the error
 // of each to reportSkip, in order and on another goroutine than the iteration of operations. The count that it returns includes them.
+// After a skipped put or patch it also skips each delete, except a staged one, since the two may be a rename.
 func (n *Node) ImportWithSkips(
 	ctx context.Context, operations iter.Seq2[Operation, error], batchSize int, reportSkip func(index int, err error),
 ) (saved int, err error) {

@@ -2,7 +2,7 @@
 """A tablet must stay under 200 MiB whatever its API clients do, and an import has no limit on its size.
 
 A client imports 3,000 lines on a tablet with 256 MiB. Each adds to the 2,000 counters of one stock document, and takes 35 kB.
-The key of the first line has a value that is no document, so the import ends with 400 at its first commit, which keeps the case short.
+The key of the first line has a value that is no document, so the command skips that line, and fails once it has saved the others.
 Expected: the tablet stays under 200 MiB.
 TEST_CONTROL=1 sets those members with a patch instead.
 """

@@ -33,7 +33,8 @@ func newImportCommand() *cobra.Command {
   {"key": "orders/2", "delete": true}
 
 A line that would hide an edit is reported and skipped, and the command fails once it has saved
-the others. Any other error names its line, and ends the import there.
+the others. Deletes after a skipped value are skipped too. Any other error names its line, and
+ends the import there.
 With --format car, FILE is the output of "dagkv export --format car".
 
 Other formats are checked whole before anything is saved, and no number or text is changed.

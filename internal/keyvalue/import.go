@@ -86,6 +86,8 @@ type importer struct {
 	ownBlocks importedBlocks
 	// firstPatchPosition is the log position of the first block with a patch.
 	firstPatchPosition uint64
+	// hasSkippedValue says that a reported row was a put or a patch.
+	hasSkippedValue bool
 }
 
 func (im *importer) add(ctx context.Context, operation api.Operation) error {
@@ -185,6 +187,9 @@ func (im *importer) commit(ctx context.Context, rowCount int) {
 // writeRows commits plan, and then further plans for the rows that it has omitted, or whose keys were not as it expected.
 // They keep its time, which precedes the wait for the versions of a repeated key.
 func (im *importer) writeRows(ctx context.Context, rows []api.Operation, plan *importPlan) error {
+	if im.hasSkippedValue && slices.ContainsFunc(rows, func(row api.Operation) bool { return row.Delete }) {
+		plan = &importPlan{patcher: plan.patcher} // It was planned before the previous group had reported its rows.
+	}
 	for isConfirmed := false; ; plan = im.planRows(ctx, rows, plan.patcher.startTime, true) {
 		var err error
 		count := plan.rowCount
@@ -194,6 +199,7 @@ func (im *importer) writeRows(ctx context.Context, rows []api.Operation, plan *i
 		for _, skipped := range plan.skippedRows {
 			if skipped.index < count {
 				im.reportSkippedRow(im.saved+skipped.index, skipped.err)
+				im.hasSkippedValue = im.hasSkippedValue || !rows[skipped.index].Delete
 			}
 		}
 		im.saved, rows = im.saved+count, rows[count:]

@@ -3,6 +3,7 @@ package keyvalue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -83,6 +84,8 @@ type importPlanner struct {
 	isPatched map[string]bool
 	// patchesForeignEdits says that the last prepared patch builds on one of another call.
 	patchesForeignEdits bool
+	// hasSkippedValue says that an earlier put or patch of the import is skipped. It is valid if the plan reads keys.
+	hasSkippedValue bool
 
 	// The remaining fields describe the last block. indexes finds its operations by key.
 	operations           []store.Operation
@@ -102,7 +105,7 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 	p := &importPlanner{importer: im, indexes: make(map[string]int)}
 	p.patcher = patcher{table: im.table, startTime: startTime}
 	if readsKeys {
-		p.isPatched = make(map[string]bool)
+		p.isPatched, p.hasSkippedValue = make(map[string]bool), im.hasSkippedValue
 	} else if slices.ContainsFunc(rows, func(row api.Operation) bool { return needsVersions(&row) }) {
 		return &p.importPlan
 	}
@@ -124,9 +127,12 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 			if isPatched || isWritten && needsVersions(row) || patchedBytes > api.MaxBatchBytes {
 				break
 			}
-			isSkipped, err := p.prepareRow(ctx, &operation, row, isWritten)
+			isSkipped, err := false, p.checkRename(row)
+			if err == nil {
+				isSkipped, err = p.prepareRow(ctx, &operation, row, isWritten)
+			}
 			if im.reportSkippedRow != nil && isRowError(err) {
-				p.skippedRows = append(p.skippedRows, skippedRow{p.rowCount, err})
+				p.skippedRows, p.hasSkippedValue = append(p.skippedRows, skippedRow{p.rowCount, err}), p.hasSkippedValue || !row.Delete
 				continue
 			} else if p.failure = err; err != nil {
 				break
@@ -141,6 +147,15 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 	}
 	p.endBlock()
 	return &p.importPlan
+}
+
+// checkRename refuses a delete after a skipped value. A staged one has the effect that its merge would have.
+func (p *importPlanner) checkRename(row *api.Operation) error {
+	if !row.Delete || !p.hasSkippedValue || row.Staged != nil {
+		return nil
+	}
+	return fmt.Errorf("%w: key %.64q is not deleted, since an earlier row that was skipped may have been its new name; "+
+		"correct or remove that row, and repeat the import", api.ErrConditionFailed, row.Key)
 }
 
 // isRowError reports whether err, from prepareRow, concerns only that row.
