@@ -60,7 +60,7 @@ func (c *CopyCheck) Wait(ctx context.Context, countRelays func() int) (hasWaited
 		default:
 			pending = s.listAbsent(ctx, pending, max(1, relayCount), queryOffer)
 		}
-		// The relays may have collected an unreferenced file, and tell only a writer that they do not need it.
+		// The relays may have collected an unreferenced file, and those of the fourth release tell only a writer that they do not need it.
 		if c.isReader && !hasWaited && len(pending) > 0 && ctx.Err() == nil {
 			referenced, err := s.findReferenced(ctx, c.refs)
 			if err != nil {

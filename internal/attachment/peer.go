@@ -25,6 +25,7 @@ const (
 	queryQuestion queryKind = iota
 	queryOffer
 	queryCacheOffer
+	queryOnTwoRelays
 )
 
 var errDisconnected = errors.New("the peer has disconnected")
@@ -157,7 +158,8 @@ func (p *Peer) query(ctx context.Context, refs []files.Ref, kind queryKind) (*wi
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	s, query, answers := p.service, &wire.AttachmentQuery{IsOffer: kind != queryQuestion, IsOfCache: kind == queryCacheOffer}, make(chan *wire.AttachmentAnswer, 1)
+	s, answers := p.service, make(chan *wire.AttachmentAnswer, 1)
+	query := &wire.AttachmentQuery{IsOffer: kind == queryOffer || kind == queryCacheOffer, IsOfCache: kind == queryCacheOffer, AsksForSecondRelay: kind == queryOnTwoRelays}
 	for _, ref := range refs {
 		query.Files = append(query.Files, wire.FileRef{ID: ref.ID, Size: uint64(ref.Size)})
 	}
@@ -184,7 +186,7 @@ func (p *Peer) query(ctx context.Context, refs []files.Ref, kind queryKind) (*wi
 	}
 }
 
-// splitStored asks the peer about any number of files.
+// splitStored asks the peer about any number of files. With queryOnTwoRelays, a file is absent unless a second relay has it too.
 func (p *Peer) splitStored(ctx context.Context, refs []files.Ref, kind queryKind) (stored, absent []files.Ref, err error) {
 	for batch := range slices.Chunk(refs, wire.MaxAttachmentCount) {
 		answer, err := p.query(ctx, batch, kind)
@@ -192,7 +194,7 @@ func (p *Peer) splitStored(ctx context.Context, refs []files.Ref, kind queryKind
 			return nil, nil, err
 		}
 		for i, ref := range batch {
-			if answer.StoredBits[i] {
+			if answer.StoredBits[i] && (kind != queryOnTwoRelays || i < len(answer.SecondRelayBits) && answer.SecondRelayBits[i]) {
 				stored = append(stored, ref)
 			} else {
 				absent = append(absent, ref)
@@ -224,7 +226,8 @@ func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	}
 	isExpired := func(markAge time.Duration) bool { return markAge >= s.getRetention() }
 	// The missing files then include those of the blocks that the peer has just uploaded.
-	knowsMissing := query.HasAttachments && (takesOffer && query.IsOfCache && s.waitForPass(p.ctx) == nil ||
+	// A reader gets that answer too: one that is leaving downloads nothing, and so cannot learn of a deletion by itself.
+	knowsMissing := query.HasAttachments && (s.config.IsRelay && query.IsOfCache && s.waitForPass(p.ctx) == nil ||
 		isReady && slices.ContainsFunc(markAges, isExpired) && s.waitForPassBriefly(p.ctx))
 	var stored, absent []files.Ref
 	for i, file := range query.Files {
@@ -262,6 +265,14 @@ func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	}
 	if takesOffer && p.isHolder() {
 		s.unpin(stored...)
+	}
+	if query.AsksForSecondRelay && takesFiles && p.config.IsRelay {
+		others := slices.DeleteFunc(s.listHolders(), func(other *Peer) bool { return other.config.Name == p.config.Name })
+		unconfirmed := listAbsentOn(p.ctx, others, slices.Clone(stored), 1, queryOffer)
+		for i, file := range query.Files {
+			isConfirmed := answer.StoredBits[i] && !slices.Contains(unconfirmed, files.Ref{ID: file.ID, Size: int64(file.Size)})
+			answer.SecondRelayBits = append(answer.SecondRelayBits, isConfirmed)
+		}
 	}
 	if takesOffer && len(absent) > 0 {
 		answer.IsDiskFull = s.admitDownload(absent[0].Size) != nil

@@ -36,16 +36,36 @@ func (s *Service) WaitForRelay(ctx context.Context, ref files.Ref) error {
 	}
 }
 
-// listAbsent returns those of refs that fewer than copyCount connected relays confirm whose copies count.
-// It first only asks, since an offer restarts the retention of a file. It then repeats the absent files in queries of kind.
+// listAbsent returns those of refs that fewer than copyCount relays confirm whose copies count. copyCount is 1 or 2.
+// If only one such relay is connected, it asks for the second copy.
 func (s *Service) listAbsent(ctx context.Context, refs []files.Ref, copyCount int, kind queryKind) []files.Ref {
+	holders := s.listHolders()
+	if copyCount == 1 || len(holders) != 1 {
+		return listAbsentOn(ctx, holders, refs, copyCount, kind)
+	}
+	queryContext, cancel := limitQueryTime(ctx, len(refs))
+	defer cancel()
+	if _, absent, err := holders[0].splitStored(queryContext, refs, queryOnTwoRelays); err == nil {
+		refs = absent
+	}
+	listAbsentOn(ctx, holders, slices.Clone(refs), 1, kind) // It offers the files that the connected relay itself lacks.
+	return refs
+}
+
+// limitQueryTime keeps a paused relay from delaying the queries to the others for long.
+func limitQueryTime(ctx context.Context, fileCount int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, stallTimeout*time.Duration(1+fileCount/maxQueuedFiles))
+}
+
+// listAbsentOn returns those of refs that fewer than copyCount of holders confirm.
+// It first only asks, since an offer restarts the retention of a file. It then repeats the absent files in queries of kind.
+func listAbsentOn(ctx context.Context, holders []*Peer, refs []files.Ref, copyCount int, kind queryKind) []files.Ref {
 	for _, step := range slices.Compact([]queryKind{queryQuestion, kind}) {
 		counts := make(map[files.Ref]int)
 		hasCopies := func(ref files.Ref) bool { return counts[ref] >= copyCount }
 		refs = slices.DeleteFunc(refs, hasCopies)
-		for _, p := range s.listHolders() {
-			// A paused relay must not keep the others from being asked.
-			queryContext, cancel := context.WithTimeout(ctx, stallTimeout*time.Duration(1+len(refs)/maxQueuedFiles))
+		for _, p := range holders {
+			queryContext, cancel := limitQueryTime(ctx, len(refs))
 			stored, _, err := p.splitStored(queryContext, refs, step)
 			cancel()
 			for _, ref := range stored {

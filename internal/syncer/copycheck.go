@@ -156,6 +156,9 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 			return
 		}
 		proof.retryAt, proof.deniedDigest = now.Add(confirmationRetryDelay), digest
+		if answer.IsRefused && proof.asksForSecondRelay && r.isMetered {
+			s.secondRelayRefusedAt = now // A relay that predates the predicate always refuses, so the tablet must ask a standby itself.
+		}
 		if slices.Contains(answer.UnknownBits, true) {
 			// A hole of the peer may have a head without a name. The current heads prove it too, and a new one has a dot.
 			proof.unconfirmed = store.ListRefs(r.store.View().Heads)

@@ -167,3 +167,16 @@ func TestCopyCheckCountsTwoRelaysThatAreNotConnectedToEachOther(t *testing.T) {
 		t.Error("Poll = true after Repeat, expected new queries first")
 	}
 }
+
+func TestCopyCheckOfAMeteredTabletRequestsAStandby(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, end := connectMeteredTablet(network, network.addNode("relay", true))
+	if tablet.write("report", 1); end.peer.sentReport.IsLate {
+		t.Fatal("IsLate = true before the check")
+	}
+	check := tablet.NewCopyCheck()
+	check.RequireRelays(2)
+	network.runUntil(10*time.Second, "the refusal requests a standby", func() bool { return !check.Poll(network.now) && end.peer.sentReport.IsLate })
+	network.runUntil(2*standbyRequestDuration, "the request ends after the check", func() bool { return !end.peer.sentReport.IsLate })
+}

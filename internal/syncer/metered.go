@@ -16,6 +16,8 @@ const (
 	maxMeteredBatchBlocks = readiness.MaxInFlightBlocks * 4 / 5
 	// lateRelayAge is how long a relay lacks an announced block before its metered tablets seek a standby.
 	lateRelayAge = backoff.ConvergenceTime / 6
+	// standbyRequestDuration is how long a metered tablet has a standby after its relay has refused to ask a second one for a CopyCheck.
+	standbyRequestDuration = 5 * confirmationRetryDelay
 )
 
 // SetMetered says whether this tablet asks its relays for batches. The mode is part of the hello, so a change ends every session.
@@ -40,6 +42,17 @@ func (s *Session) isMetered() bool {
 }
 
 func (s *Session) servesMeteredTablet() bool { return s.replica.config.IsRelay && s.hello.IsMetered }
+
+func (r *Replica) expireStandbyRequests(now time.Time) {
+	if !r.isMetered {
+		return
+	}
+	for _, s := range r.sessions {
+		if now.Sub(s.secondRelayRefusedAt) >= standbyRequestDuration {
+			s.secondRelayRefusedAt = time.Time{}
+		}
+	}
+}
 
 // isLate returns wire.Announce.IsLate.
 func (s *Session) isLate(now time.Time) bool {

@@ -85,6 +85,8 @@ type Session struct {
 	hello       wire.Hello
 	// hasReadOnlyAnnouncement replaces offer.hasAnnouncement for a read-only peer.
 	hasReadOnlyAnnouncement bool
+	// secondRelayRefusedAt is when the peer last refused wire.PredicateOnTwoRelays. It is zero again after standbyRequestDuration.
+	secondRelayRefusedAt time.Time
 	// capabilities are those that both ends have. Before the peer's hello they are this node's, so that
 	// the first fetch need not wait for it. A node therefore ignores a request for a capability that it lacks.
 	capabilities []wire.Capability

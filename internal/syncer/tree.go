@@ -66,7 +66,7 @@ func (s *Session) setEdgeInput() {
 		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(), NeedsPing: s.fetch.NeedsPing(),
 		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
 		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().BlockCount,
-		Load:        s.driver.Link.GetLoad(), IsMetered: s.isMetered(), IsLate: s.offer.latest.IsLate,
+		Load:        s.driver.Link.GetLoad(), IsMetered: s.isMetered(), IsLate: s.offer.latest.IsLate || !s.secondRelayRefusedAt.IsZero(),
 	}
 }
 
@@ -106,6 +106,7 @@ func (r *Replica) requestSchedule(now time.Time) {
 
 // updateTree lets the tree choose the upstream, and passes the result to the scheduler and the peers.
 func (r *Replica) updateTree(now time.Time) {
+	r.expireStandbyRequests(now)
 	r.setEdgeInputs()
 	if probed := r.tree.Update(now); probed != nil {
 		r.sessions[slices.IndexFunc(r.sessions, func(s *Session) bool { return s.edge == probed })].queueEdgeMessages()

@@ -77,7 +77,7 @@ type Input struct {
 	IsUploadOnly bool
 	// IsFull says the same of a peer whose disk is full.
 	IsFull bool
-	// IsMetered says that the connection joins a metered tablet and a relay. IsLate is that relay's wire.Announce.IsLate.
+	// IsMetered says that the connection joins a metered tablet and a relay. IsLate is that relay's wire.Announce.IsLate, or another need for a standby.
 	IsMetered, IsLate bool
 	// IsMidFrame says that those bytes belong to a frame that is not yet complete.
 	IsMidFrame bool

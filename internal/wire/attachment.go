@@ -29,6 +29,8 @@ type AttachmentQuery struct {
 	// that long without a reference. A relay fetches such a file even without IsOffer, and keeps it for the rest of its retention.
 	// If that has ended, it answers as for IsOfCache. A relay that predates the field fetches only an offered file, and restarts its retention.
 	UnreferencedMilliseconds []uint64
+	// AsksForSecondRelay, from a relay, makes a relay ask its other relays too, for AttachmentAnswer.SecondRelayBits.
+	AsksForSecondRelay bool
 }
 
 func (m *AttachmentQuery) listFields() []field {
@@ -39,6 +41,7 @@ func (m *AttachmentQuery) listFields() []field {
 		{4, "has-attachments", makeBool(&m.HasAttachments)},
 		{5, "of-cache", makeBool(&m.IsOfCache)},
 		{6, "unreferenced-ms", makeList(&m.UnreferencedMilliseconds, MaxAttachmentCount, makeUint[uint64])},
+		{7, "asks-for-second-relay", makeBool(&m.AsksForSecondRelay)},
 	}
 }
 
@@ -52,6 +55,9 @@ type AttachmentAnswer struct {
 	// IsDiskFull says that an offered file does not fit.
 	IsDiskFull     bool
 	HasAttachments bool
+	// SecondRelayBits are those of StoredBits that a relay other than the two ends has just confirmed, or whose retention has ended.
+	// It is empty unless the query has AsksForSecondRelay, and from a relay that predates that field.
+	SecondRelayBits []bool
 }
 
 func (m *AttachmentAnswer) listFields() []field {
@@ -62,6 +68,7 @@ func (m *AttachmentAnswer) listFields() []field {
 		{4, "sole-relay", makeBool(&m.IsSoleRelay)},
 		{5, "disk-full", makeBool(&m.IsDiskFull)},
 		{6, "has-attachments", makeBool(&m.HasAttachments)},
+		{7, "second-relay", makeBits(&m.SecondRelayBits, MaxAttachmentCount)},
 	}
 }
 
