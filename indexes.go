@@ -93,6 +93,9 @@ func (n *Node) WatchIndex(ctx context.Context, name string, options IndexOptions
 			} else {
 				err = w.runRound(ctx)
 			}
+			if errors.Is(err, errNeedsValueBudget) {
+				err = query.GetValueBudget(ctx).Acquire()
+			}
 			if errors.Is(err, ErrNotReady) && hasStarted {
 				w.live.Interrupt()
 				err = n.WaitUntilReady(ctx)
@@ -104,7 +107,10 @@ func (n *Node) WatchIndex(ctx context.Context, name string, options IndexOptions
 	}
 }
 
-var errConsumerStopped = errors.New("the consumer has ended the iteration")
+var (
+	errConsumerStopped  = errors.New("the consumer has ended the iteration")
+	errNeedsValueBudget = errors.New("the values of the round exceed query.UnbudgetedRoundBytes, and the budget is not free")
+)
 
 type indexWatcher struct {
 	node       *Node
@@ -117,24 +123,27 @@ type indexWatcher struct {
 
 func (w *indexWatcher) runRound(ctx context.Context) error {
 	var round *query.Round
-	var reader *query.Reader
-	defer func() { reader.Close() }()
+	defer func() { round.Close() }()
+	valueBudget, hasRecords := query.GetValueBudget(ctx), false
 	for match, err := range w.node.scanMatches(ctx, ScanOptions{Prefix: w.definition.Prefix}, func() matchSource {
-		reader.Close()
+		round.Close()
 		round = w.live.NewRound(w.node.gate.Indexes.GetIndex(w.definition.Name))
-		reader = round.Reader
-		return round.ReadMatch
+		return limitValues(round.ReadMatch, valueBudget)
 	}) {
+		if errors.Is(err, errNeedsValueBudget) && hasRecords {
+			w.live.Interrupt()
+		}
 		if err != nil {
 			return err
 		}
+		hasRecords = true
 		if isChanged, err := round.Record(match.Key, match.digest); err != nil {
 			return fmt.Errorf("%w: %w", ErrBusy, err)
 		} else if isChanged && !w.sendEvent(IndexEvent{Document: match.Document, Removed: match.digest == 0}) {
 			return errConsumerStopped
 		}
 	}
-	reader.Close()
+	round.Close()
 	removedKeys, isConsistent := round.Finish()
 	for _, key := range removedKeys {
 		if !w.sendEvent(IndexEvent{Document: Document{Key: key}, Removed: true}) {
@@ -144,7 +153,22 @@ func (w *indexWatcher) runRound(ctx context.Context) error {
 	if isConsistent && w.needsMarker && !w.sendEvent(IndexEvent{Current: true}) {
 		return errConsumerStopped
 	}
+	if valueBudget != nil {
+		valueBudget.Release()
+	}
 	return nil
+}
+
+// limitValues fails with errNeedsValueBudget once the values of source need valueBudget, which may be nil, and that is not free.
+func limitValues(source matchSource, valueBudget query.ValueBudget) matchSource {
+	sizeBytes := 0
+	return func(ctx context.Context, scanner *store.Scanner) (query.Match, error) {
+		match, err := source(ctx, scanner)
+		if sizeBytes += len(match.Value); sizeBytes > query.UnbudgetedRoundBytes && valueBudget != nil && !valueBudget.TryAcquire() {
+			return query.Match{}, errNeedsValueBudget
+		}
+		return match, err
+	}
 }
 
 func (w *indexWatcher) sendEvent(event IndexEvent) bool {

@@ -7,7 +7,9 @@ import (
 	"sync"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/budget"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/query"
 )
 
 func (s *Server) handleIndex(x *exchange) error {
@@ -28,12 +30,40 @@ func (s *Server) handleIndex(x *exchange) error {
 	})(x)
 }
 
+// streamLease is the query.ValueBudget of one live query.
+type streamLease struct {
+	exchange *exchange
+	pool     *budget.Pool
+	// lease is nil while none is held.
+	lease *budget.Lease
+}
+
+func (l *streamLease) TryAcquire() bool {
+	if l.lease == nil {
+		l.lease = l.pool.TryAcquire(streamReservationBytes, &l.exchange.client)
+	}
+	return l.lease != nil
+}
+
+func (l *streamLease) Acquire() (err error) {
+	if l.lease == nil {
+		l.lease, err = l.exchange.reserve(l.pool, streamReservationBytes)
+	}
+	return err
+}
+
+func (l *streamLease) Release() {
+	l.lease.Release()
+	l.lease = nil
+}
+
 // streamLiveQuery holds a stream lease only during a group of events. It starts the response with the first one, so that an early error has its own status code.
 func (s *Server) streamLiveQuery(x *exchange, options dagkv.IndexOptions, hasMarkers bool) error {
 	if err := x.admitWait(); err != nil {
 		return err
 	}
-	lease, err := x.reserve(s.streamBudget, streamReservationBytes)
+	lease := &streamLease{exchange: x, pool: s.streamBudget}
+	err := lease.Acquire()
 	if err != nil {
 		return err
 	}
@@ -42,9 +72,9 @@ func (s *Server) streamLiveQuery(x *exchange, options dagkv.IndexOptions, hasMar
 	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1), heartbeat: " "}
 	var flusher sync.WaitGroup
 	hasStarted := false
-	for event, eventError := range x.node.WatchIndex(ctx, x.parameter, options) {
-		if err = eventError; err == nil && lease == nil && len(event.Value) > unbudgetedEventBytes {
-			lease, err = x.reserve(s.streamBudget, streamReservationBytes)
+	for event, eventError := range x.node.WatchIndex(query.WithValueBudget(ctx, lease), x.parameter, options) {
+		if err = eventError; err == nil && len(event.Value) > unbudgetedEventBytes {
+			err = lease.Acquire()
 		}
 		if err != nil {
 			break
@@ -62,8 +92,6 @@ func (s *Server) streamLiveQuery(x *exchange, options dagkv.IndexOptions, hasMar
 		}
 		if event.Current {
 			stream.flush("")
-			lease.Release()
-			lease = nil
 		}
 	}
 	isCanceled := ctx.Err() != nil && !x.isEvicted.Load()

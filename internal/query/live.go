@@ -63,6 +63,8 @@ type Round struct {
 	keys       []string
 	next       uint64
 	matchCount int
+	// keyBytes is the part of Set.keyListMemory that keys has.
+	keyBytes int64
 }
 
 // NewRound must precede the opening of the scanner. The caller closes the round.
@@ -70,6 +72,34 @@ func (l *Live) NewRound(x *Index) *Round {
 	l.roundCount++
 	reader := x.NewReader(l.selection, l.limit)
 	return &Round{Reader: reader, live: l, number: l.roundCount, isFull: l.end == 0 || l.timeline != reader.timeline}
+}
+
+// Close releases the round's memory. r may be nil.
+func (r *Round) Close() {
+	if r != nil {
+		r.Reader.Close()
+		r.releaseKeys()
+	}
+}
+
+func (r *Round) releaseKeys() {
+	r.index.set.keyListMemory.Release(r.keyBytes)
+	r.keys, r.keyBytes = nil, 0
+}
+
+// reserveKeys reports whether the round may hold its keys while its consumer pauses.
+func (r *Round) reserveKeys() bool {
+	sizeBytes := 0
+	for _, key := range r.keys {
+		sizeBytes += entryOverheadBytes + len(key)
+	}
+	if sizeBytes > unbudgetedKeyBytes {
+		if !r.index.set.keyListMemory.TryAcquire(int64(sizeBytes)) {
+			return false
+		}
+		r.keyBytes = int64(sizeBytes)
+	}
+	return true
 }
 
 // ReadMatch returns the next key that the caller must pass to Record, or the zero Match at the end.
@@ -80,6 +110,7 @@ func (r *Round) ReadMatch(ctx context.Context, scanner *store.Scanner) (Match, e
 		if r.isFull = r.isFull || r.live.limit > 0 && match.Key != ""; !r.isFull || err != nil {
 			return match, err
 		}
+		r.releaseKeys()
 	}
 	if r.next = r.end; r.live.limit > 0 && r.matchCount == r.live.limit {
 		return Match{}, nil
@@ -88,11 +119,11 @@ func (r *Round) ReadMatch(ctx context.Context, scanner *store.Scanner) (Match, e
 	return r.Reader.ReadMatch(ctx, scanner)
 }
 
-// readChange sets isFull if the log cannot tell the changes.
+// readChange sets isFull if the log cannot tell the changes, or their keys do not fit the budget.
 func (r *Round) readChange(ctx context.Context, scanner *store.Scanner) (_ Match, err error) {
 	if source := &r.index.set.config.Source; r.next == 0 {
 		r.keys, r.next, err = source.listChangedKeys(r.index.definition.Prefix, r.live.end, r.end)
-		if r.isFull = err != nil || source.GetTimeline() != r.timeline; r.isFull {
+		if r.isFull = err != nil || source.GetTimeline() != r.timeline || !r.reserveKeys(); r.isFull {
 			return Match{}, nil
 		}
 	}

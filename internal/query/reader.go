@@ -30,6 +30,7 @@ type Reader struct {
 	rest       Selection
 	candidates []candidate
 	maxCount   int
+	changes    *changedCandidates
 	// end is that of the scanner, from the first read on.
 	end         uint64
 	hasScanSlot bool
@@ -89,14 +90,9 @@ func (r *Reader) readKey(ctx context.Context, scanner *store.Scanner, key string
 
 func (r *Reader) readPage(ctx context.Context, scanner *store.Scanner) error {
 	result := &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
-	changedKeys, isUsable := r.readIndex(result)
-	for _, key := range changedKeys {
-		match, found, err := r.readKey(ctx, scanner, key)
-		if err != nil {
-			return err
-		} else if match.Key != "" {
-			result.addCandidate(found)
-		}
+	isUsable, err := r.readIndex(ctx, scanner, result)
+	if err != nil {
+		return err
 	}
 	if !isUsable {
 		result = &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
@@ -110,25 +106,24 @@ func (r *Reader) readPage(ctx context.Context, scanner *store.Scanner) error {
 	return nil
 }
 
-// readIndex adds the candidates of the index to result, and returns the keys whose rows may differ in the scanner's view.
-// The index may be older or newer than that view.
-func (r *Reader) readIndex(result *page) (changedKeys []string, isUsable bool) {
-	source := &r.index.set.config.Source
+// readIndex adds to result the candidates of the index, which may be older or newer than the scanner's view, and those of the keys that differ.
+func (r *Reader) readIndex(ctx context.Context, scanner *store.Scanner, result *page) (isUsable bool, err error) {
 	current, err := r.index.table.readCandidates(result)
-	if err != nil || !current.isValid(r.timeline) || source.GetTimeline() != r.timeline {
-		return nil, false
+	if err != nil || !current.isValid(r.timeline) || r.index.set.config.GetTimeline() != r.timeline {
+		return false, nil //nolint:nilerr // The table has recorded its failure, and the caller scans instead.
 	}
-	end := max(current.last, r.end)
-	changedKeys, next, err := source.listChangedKeys(r.index.definition.Prefix, min(current.first, r.end), end)
-	if err != nil || next < end {
-		return nil, false
-	}
-	return changedKeys, true
+	return r.addChanges(ctx, scanner, current, result)
+}
+
+// acquireScanSlot reports whether the reader may use large pages. It does not wait.
+func (r *Reader) acquireScanSlot() bool {
+	r.hasScanSlot = r.hasScanSlot || r.index.set.config.ScanSlots.TryAcquire(1)
+	return r.hasScanSlot
 }
 
 func (r *Reader) scanCandidates(ctx context.Context, scanner *store.Scanner, result *page) error {
 	r.index.set.requestUpdate()
-	if r.hasScanSlot = r.hasScanSlot || r.index.set.config.ScanSlots.TryAcquire(1); r.hasScanSlot {
+	if r.changes = nil; r.acquireScanSlot() {
 		result.maxBytes = scanPageBytes
 	}
 	if err := scanner.MoveTo(nil); err != nil {

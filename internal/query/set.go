@@ -44,6 +44,8 @@ type Set struct {
 	maxUnsavedBytes int
 	// updateRequests has an element once a query has found its index unusable.
 	updateRequests chan struct{}
+	// keyListSlots bounds the readers that hold a list of changed keys, and keyListMemory the lists that live queries hold while they wait.
+	keyListSlots, keyListMemory *semaphore.Weighted
 	// mutex is held by whatever changes an index.
 	mutex sync.Mutex
 }
@@ -51,6 +53,7 @@ type Set struct {
 // NewSet returns a set whose queries scan until Open or Run has opened their index.
 func NewSet(config Config) *Set {
 	s := &Set{config: config, maxUnsavedBytes: maxUnsavedBytes / max(1, len(config.Definitions)), updateRequests: make(chan struct{}, 1)}
+	s.keyListSlots, s.keyListMemory = semaphore.NewWeighted(maxKeyLists), semaphore.NewWeighted(maxHeldKeyBytes)
 	for _, definition := range config.Definitions {
 		x := &Index{definition: definition, set: s, rows: config.newRowReader(definition)}
 		x.table.directory, x.table.cacheBytes = config.Directory.GetChild(definition.getDirectoryName()), int64(cacheBytes/len(config.Definitions))

@@ -13,6 +13,9 @@ import (
 // A list of changed keys ends with the pack that reaches one of these limits.
 const maxChangedBlocks, maxChangedBytes = 4096, 512 << 10
 
+// A live query holds a list of up to unbudgetedKeyBytes freely, and longer ones share maxHeldKeyBytes. maxKeyLists further ones are being read.
+const unbudgetedKeyBytes, maxHeldKeyBytes, maxKeyLists = 16 << 10, 4 << 20, 4
+
 // Document is the merged value of a key.
 type Document struct {
 	// Value is nil if the key is deleted, or its winner is not a JSON object.
