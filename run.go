@@ -62,6 +62,14 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	run.SyncTasks.Go(func() { updateIndexes(run) })
 	run.SyncTasks.Go(func() { n.trackWatermark(run) })
 	run.SyncTasks.Go(func() { n.trackRelayCopies(run) })
+	if n.options.RetentionAge > 0 {
+		isRunSet := make(chan struct{})
+		defer close(isRunSet)
+		run.SyncTasks.Go(func() {
+			<-isRunSet
+			n.saveMerges(run)
+		})
+	}
 	n.gate.SetRun(run, func(change func()) {
 		n.runMutex.Lock()
 		defer n.runMutex.Unlock()
