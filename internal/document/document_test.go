@@ -234,6 +234,27 @@ func TestWriterContinuesOnlyAfterItsOwnLastEdit(t *testing.T) {
 	}
 }
 
+func TestClonesOfAnIdleWriterKeepBothEditsBehindAnotherPatch(t *testing.T) {
+	last := Dot{1, 100}
+	base, clock := patchValues(t, last, makePatch(`{"a":0}`), `{}`), int64(last.time+maxWriterIdleMillis+1)
+	first := patchValues(t, mergeValues(t, base).NextDot(last, clock), makePatch(`{"a":1}`), base)
+	first = patchValues(t, Dot{2, uint64(clock) + 50}, makePatch(`{"b":1}`), first)
+	cloned := patchValues(t, mergeValues(t, base).NextDot(last, clock+100), makePatch(`{"a":2}`), base)
+	expectDocument(t, mergeValues(t, cloned, first), `{"a":2,"b":1}`, "/a=1")
+}
+
+func TestIdleWritersAreBounded(t *testing.T) {
+	d, last := mergeValues(t, `{}`), Dot{}
+	for i := range int64(2 * maxIdleWriters) {
+		last = d.NextDot(last, 2*i*maxWriterIdleMillis)
+		_, err := applyOptions(d, makePatch(`{"a":1}`), last, false)
+		requireNoError(t, err)
+	}
+	if d.CountWriters() != maxIdleWriters {
+		t.Errorf("one process has left %d writers, expected %d", d.CountWriters(), maxIdleWriters)
+	}
+}
+
 func TestWritersAreBounded(t *testing.T) {
 	d := mergeValues(t, `{}`)
 	patch, err := ParsePatch(makePatch(`{"a":1}`))

@@ -15,6 +15,9 @@ const (
 	maxTime = 1<<53 - 1
 	// maxClockStepMillis is how far the time of a dot may be ahead of its writer's clock.
 	maxClockStepMillis = 1000
+	// A writer ends after maxWriterIdleMillis without a patch of its document, so that two clones of its process do not both continue it.
+	// From maxIdleWriters on it continues, since each writer stays in the vector.
+	maxWriterIdleMillis, maxIdleWriters = 30_000, 64
 	// legacyWriter, which is above all random writers, marks the stamp of an earlier release. The lower bits have its rank.
 	// Such stamps count as one writer per top-level member, and ascend by rank and time.
 	legacyWriter = 1 << 48
@@ -46,7 +49,8 @@ func (d Dot) CanContinueAt(clock int64) bool { return clock+maxClockStepMillis >
 // Its writer continues only if d has exactly that edit, so that a restart, a restore or a failed write cannot reuse a dot.
 func (d *Document) NextDot(last Dot, clock int64) Dot {
 	time := uint64(min(max(clock, 1), maxTime-maxClockStepMillis))
-	if index := d.vector.findWriter(last.writer); index >= 0 && d.vector.dots[index] == last && last.CanContinueAt(int64(time)) {
+	isIdle := time > last.time+maxWriterIdleMillis && len(d.vector.dots) < maxIdleWriters
+	if index := d.vector.findWriter(last.writer); index >= 0 && !isIdle && d.vector.dots[index] == last && last.CanContinueAt(int64(time)) {
 		return Dot{last.writer, max(time, last.time+1)}
 	}
 	// The kernel reseeds in a cloned virtual machine. A generator in the process would give both clones the same writer.

@@ -42,7 +42,7 @@ type Document struct {
 	ConflictCount int
 	// Conflicts lists them, in the same order on every replica. ScanDocuments omits it, and WriterCount.
 	Conflicts []Conflict
-	// WriterCount is the number of processes that have patched the document since it was put. A patch beyond MaxDocumentWriters
+	// WriterCount is the number of writers, of which each patching process has one or more, since the document was put. A patch beyond MaxDocumentWriters
 	// fails with ErrTooLarge. A put of Value with IfVersions resets the count.
 	WriterCount int
 }
