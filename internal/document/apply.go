@@ -26,7 +26,9 @@ type Result struct {
 // Apply makes the edits of patch under dot, which is from NextDot. After an error d is unusable.
 // isConditional says that the caller has read d: it may then lower ranks, and clears the conflicts of the leaves that it sets.
 func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, error) {
-	d.ensureResolved()
+	if err := d.expandHiddenLeaves(); err != nil {
+		return Result{}, err
+	}
 	d.revertStamp = nil
 	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: max(d.origin.time, 1)}}
 	a.yieldsToHigherRanks = patch.YieldsToHigherRanks && !isConditional
@@ -35,7 +37,7 @@ func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, err
 			return Result{}, err
 		}
 	}
-	root := edit{value: patch.object, previous: patch.previous, options: &patch.root, keepsNulls: patch.isWhole}
+	root := edit{value: patch.object, previous: patch.previous, options: &patch.root, keepsNulls: patch.isWhole, isConcurrent: patch.IsConcurrent}
 	if _, err := a.applyMembers(&d.members, root); err != nil {
 		return Result{}, err
 	}

@@ -32,6 +32,7 @@ func (e *entry) getTotal() int64 {
 func (d *Document) CountConflicts() (count int) {
 	d.ensureResolved()
 	for _, member := range d.members.All() {
+		count += member.countHiddenLeaves()
 		member.visitBranches(func(b *branch) {
 			for i := range b.entries {
 				if b.entries[i].isConflict {
@@ -58,6 +59,9 @@ func (d *Document) selectConflicts(maxBytes int, isSelected func(*entry) bool) (
 	const conflictOverheadBytes = 128
 	d.ensureResolved()
 	isComplete := visitNodes(&d.members, nil, func(path []byte, n *node) bool {
+		if collapsed := n.getCollapsedEntry(); n.isHidden && isSelected(&collapsed) {
+			n.expandHidden()
+		}
 		for i := 0; n.branch != nil && i < len(n.branch.entries); i++ {
 			e := &n.branch.entries[i]
 			if !e.isConflict || !isSelected(e) {

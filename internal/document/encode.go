@@ -14,7 +14,9 @@ const baseIndex, legacyIndex = -1, -2
 // the members, so that successive versions differ in few bytes, which is what sync sends.
 func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	const envelopeBytes, writerBytes = 512, 32
-	d.ensureResolved()
+	if err := d.expandHiddenLeaves(); err != nil {
+		return nil, err
+	}
 	absentCount := 0
 	for _, member := range d.members.All() {
 		count, _ := member.countAbsentDescendants()

@@ -73,7 +73,9 @@ type node struct {
 	// legacyRank and legacyTime are the greatest stamp that an earlier release has given a top-level member.
 	legacyRank uint32
 	legacyTime uint64
-	branch     *branch
+	// isHidden is set by resolve: the node is collapsed, and its leaves are conflicts.
+	isHidden bool
+	branch   *branch
 }
 
 // branch has the entries of a node that is expanded. An entry and those of its descendants can exist together after concurrent edits.
@@ -97,14 +99,16 @@ func (n *node) getLegacyDot() Dot {
 
 func (n *node) isEmpty() bool { return n.branch == nil && n.value == nil && n.dot == baseDot }
 
-func (n *node) isObject() bool { return isObject(n.value) || n.branch != nil && n.branch.isObject }
+func (n *node) isObject() bool {
+	return !n.isHidden && isObject(n.value) || n.branch != nil && n.branch.isObject
+}
 
-func (n *node) isPresent() bool { return n.value != nil || n.isObject() }
+func (n *node) isPresent() bool { return n.value != nil && !n.isHidden || n.isObject() }
 
 // isDefined reports whether n is present, or has a removal as its winner.
 func (n *node) isDefined() bool {
 	if n.branch == nil {
-		return !n.isEmpty()
+		return !n.isEmpty() && !n.isHidden
 	}
 	return n.isPresent() || n.branch.winner >= 0
 }
@@ -113,7 +117,9 @@ func (n *node) isDefined() bool {
 func (n *node) getCollapsedEntry() entry { return entry{dot: n.dot, value: n.value, rank: n.rank} }
 
 // collapse replaces the entries of n and of its descendants by those of e. The zero entry leaves none.
-func (n *node) collapse(e entry) { n.value, n.dot, n.rank, n.branch = e.value, e.dot, e.rank, nil }
+func (n *node) collapse(e entry) {
+	n.value, n.dot, n.rank, n.isHidden, n.branch = e.value, e.dot, e.rank, false, nil
+}
 
 // expand gives n a branch, and keeps its visible value.
 func (n *node) expand() *branch {
@@ -127,7 +133,7 @@ func (n *node) expand() *branch {
 	if !n.isEmpty() && !b.hasVisibleChild {
 		b.entries, b.winner = []entry{n.getCollapsedEntry()}, 0
 	}
-	if n.branch = b; b.isObject {
+	if n.branch, n.isHidden = b, false; b.isObject {
 		n.value = nil
 	}
 	return b
@@ -189,10 +195,11 @@ func (b *branch) findBest(requiresObject bool) int {
 
 // resolve derives the visible value and the conflicts from the entries. isHidden says that an ancestor is not an object.
 func (n *node) resolve(isHidden bool) {
-	if n.branch == nil && (!isHidden || n.isEmpty()) {
+	b := n.branch
+	if b == nil {
+		n.isHidden = isHidden && !n.isEmpty()
 		return
 	}
-	b := n.expand()
 	n.value, b.winner, b.isObject, b.hasVisibleChild = nil, -1, false, false
 	if best := b.findBest(false); !isHidden && best >= 0 && !isObject(b.entries[best].value) {
 		if !b.containsDescendantEntry(func(e *entry) bool { return e.canWin() && compareStamps(e, &b.entries[best]) >= 0 }) {

@@ -31,6 +31,8 @@ type Patch struct {
 	IsNewEdit bool
 	// YieldsToHigherRanks makes a patch with a previous value leave a conflict where it would fail with ErrLowerRank.
 	YieldsToHigherRanks bool
+	// IsConcurrent says that p may be older than the document. Its edits then replace nothing, so the loser of each leaf is a conflict.
+	IsConcurrent bool
 
 	object, previous []byte
 	isWhole          bool

@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"math/big"
 	"slices"
 )
@@ -15,6 +16,8 @@ type Reversion struct {
 	isChanged bool
 	// formerBases has, for each undone edit that had set a leaf, the base that an addition would have had without it.
 	formerBases map[undoneSet]Dot
+	// failure is the first error of Undo, which Finish returns.
+	failure error
 }
 
 type undoneSet struct {
@@ -27,7 +30,7 @@ func (r *Reversion) IsChanged() bool { return r.isChanged }
 
 // Undo removes the remaining entries that the version after has added to before, the merge of what it superseded, and restores those that they replaced.
 func (r *Reversion) Undo(after, before *Document) {
-	if before.ensureResolved(); r.formerBases == nil {
+	if r.failure = cmp.Or(r.failure, before.expandHiddenLeaves()); r.formerBases == nil {
 		r.formerBases = make(map[undoneSet]Dot)
 	}
 	for _, member := range before.members.All() {
@@ -173,6 +176,9 @@ func (r *Reversion) Finish(dot Dot) error {
 	d.resolve()
 	if d.lastEdits = nil; !r.isChanged {
 		return nil
+	}
+	if err := cmp.Or(r.failure, d.expandHiddenLeaves()); err != nil {
+		return err
 	}
 	for _, member := range d.members.All() {
 		r.countAdditions(member, true)

@@ -97,6 +97,7 @@ func (p *importPlanner) preparePatchRow(ctx context.Context, operation *store.Op
 		})
 		return !isUnchanged
 	}
+	p.patcher.importGuard = p.importer.raceGuard
 	hasEdits, err := p.patcher.buildOperation(ctx, operation, row)
 	if isUnchanged {
 		return true, nil

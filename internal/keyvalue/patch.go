@@ -72,6 +72,8 @@ type patcher struct {
 	startTime time.Time
 	// isNewEdit is that of document.Patch.
 	isNewEdit bool
+	// importGuard is that of an import, or nil.
+	importGuard *store.RaceGuard
 	// isStale says that a condition has failed because the versions of a patched key had changed.
 	isStale bool
 	// usedDots are those of the operations whose conditions have held.
@@ -187,6 +189,10 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 	if (len(live) == 0 || live[0].Deleted) && patch.IgnorePrevious() && !isConditional(operation) {
 		unmerged = live // The caller has edited a value that somebody has deleted meanwhile, so the delete stays a conflict.
 	}
+	// A version that has merged after the ticket and is dated before it may be a later write of a slow clock. Previous tells which leaves that has changed.
+	patch.IsConcurrent = operation.Previous == nil && slices.ContainsFunc(live, func(entry store.Entry) bool {
+		return !entry.Deleted && p.importGuard.IsProtected(entry.Position, entry.Version.Time) && !p.importGuard.IsProtectedTime(entry.Version.Time)
+	})
 	used := p.selectDot(&merged, operation.Key, patch, live)
 	result, err := merged.Apply(patch, used.next, namesVersions(operation))
 	if err != nil {
