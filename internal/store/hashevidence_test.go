@@ -85,3 +85,35 @@ func TestReadsOmitAVersionThatMergesAfterItsName(t *testing.T) {
 	s.requireState(expected)
 	s.requireVerified()
 }
+
+// Suspend replaces the iterator from which a scan clones its reader of names.
+func TestSuspendedScannerReadsConflictsAndOmitsNamedVersions(t *testing.T) {
+	h := newHistory(t)
+	keys := []string{"first", "second"}
+	var named []KeyNames
+	for keyIndex, key := range keys {
+		for writerIndex := range 3 {
+			h.addKeyedBlock(t, block.Dot{Writer: block.Writer(7 + 3*keyIndex + writerIndex), Sequence: 1}, key, h.blocks[0].hash)
+		}
+	}
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	s.deliver(h.blocks, 1)
+	for _, key := range keys {
+		live, err := s.FindVersions([]byte(key))
+		requireNoError(t, err)
+		named = append(named, KeyNames{[]byte(key), NameSet{Names: []Name{MakeName(live[2].Version)}}})
+	}
+	requireNoError(t, s.PutNames(named))
+	scanner, err := s.NewScanner(nil, nil)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, scanner.Close()) }()
+	for _, expected := range keys {
+		for range 2 { // Pebble reuses the closed iterator within the first call.
+			requireNoError(t, scanner.Suspend())
+			scanner.Resume()
+		}
+		if key, live, err := scanner.Next(); err != nil || string(key) != expected || len(live) != 2 {
+			t.Fatalf("Next = %q with %d versions and the error %v, expected %q with 2", key, len(live), err, expected)
+		}
+	}
+}

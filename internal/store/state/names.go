@@ -174,11 +174,21 @@ func (f *nameFilter) apply(key []byte, entries []Entry) (_ []Entry, err error) {
 	return entries, f.reader.GetError()
 }
 
+// close releases the index blocks of the reader. The next conflict opens another one.
 func (f *nameFilter) close() error {
-	if f.reader == nil {
+	reader := f.reader
+	if f.reader = nil; reader == nil {
 		return nil
 	}
-	return f.reader.Close()
+	return reader.Close()
+}
+
+// replaceState precedes the closing of f.state. state has the same view.
+func (f *nameFilter) replaceState(state *index.Iterator) error {
+	if f.state != nil {
+		f.state = state
+	}
+	return f.close()
 }
 
 func (r *NameReader) selectKey(key []byte) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,7 @@ func (c *Scanner) Suspend() error {
 	if err != nil {
 		return err
 	}
-	err, c.state = c.state.Close(), state
+	err, c.state = errors.Join(c.names.replaceState(state), c.state.Close()), state
 	if err != nil {
 		return fmt.Errorf("%w: scan the state: %w", mergelog.ErrDamaged, err)
 	}
