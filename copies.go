@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/attachment"
@@ -39,12 +40,19 @@ func (c *copyCheck) countRelays() int {
 	n := c.node
 	count := min(len(n.listOtherRelays(c.run.Replica)), requiredRelayCount)
 	switch {
+	case count == 0 && slices.ContainsFunc(c.run.Replica.ListRelays(), n.isWritingRelay):
+		return 1 // No descriptor names a head-office relay.
 	case !c.isHandOver:
 		return count
 	case !n.isRelay() && c.run.Store.View().Replication.LastNumber == 0 && n.statements.Set.GetRights(n.describeSelf(), n.name).Access == statement.AccessRead:
 		return 1 // A tablet that goes on as a reader keeps its copy, and this one has no write that only it could upload.
 	}
 	return max(1, count)
+}
+
+// isWritingRelay reports whether the relay name has write access to the dataset, without which its copy does not count.
+func (n *Node) isWritingRelay(name string) bool {
+	return n.statements.Set.GetRights(statement.Device{Name: name, IsRelay: true}, n.name).Access == statement.AccessWrite
 }
 
 // poll reports whether the copy may be given up now. Call it after each tick of the replica. It blocks while attachments are unconfirmed.
