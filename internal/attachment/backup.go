@@ -128,8 +128,12 @@ func (s *Service) waitForRefill(ctx context.Context) error {
 		if cancel(); err == nil || ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if awaited = available; time.Now().After(deadline) {
-			return fmt.Errorf("%w yet: this relay is still fetching attachments from other relays, such as %s", files.ErrUnavailable, awaited[len(awaited)-1])
+		if awaited = available; time.Now().Before(deadline) {
+			continue
 		}
+		if s.GetStatus().IsDiskFull {
+			return fmt.Errorf("%w yet: this relay has no room for attachments that other relays have; grow its disk, or back up another relay", files.ErrUnavailable)
+		}
+		return fmt.Errorf("%w yet: this relay is still fetching attachments from other relays, such as %s", files.ErrUnavailable, awaited[len(awaited)-1])
 	}
 }

@@ -12,6 +12,7 @@ The plain command does not do it, since it is routine after damage. A flag of `b
 An exception for upgrades was rejected too: a relay that was wiped under the earlier release, or has lost `pinned/`, has no inventory either.
 
 **Other places.** A file that is damaged or lost on the relay's own disk still fails backups, as promised for damage.
+A relay without room for a file that another one has said that it was "still fetching"; it now names the disk. That message was checked by hand, since it takes a minute.
 
 **Cost.** One parameter. The operator runs the command for each relay and dataset that needs it.
 
