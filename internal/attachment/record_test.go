@@ -3,6 +3,7 @@ package attachment
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -51,6 +52,9 @@ func TestInventoryKeepsTheTimeOfAnAbsenceAndSkipsDamagedEntries(t *testing.T) {
 	host := &referringHost{testHost: testHost{disk: vfs.NewMem()}, refs: []files.Ref{overdue, recent, lost}}
 	content := appendInventoryEntry(nil, MissingFile{Ref: recent})
 	content[0] ^= 1
+	// Without its checksum this entry would say that the file was stored.
+	content = appendInventoryEntry(content, MissingFile{Ref: recent, State: StateAbsent})
+	content[len(content)-crc32.Size-1] = byte(stateStored)
 	content = appendInventoryEntry(content, MissingFile{Ref: scanMarker})
 	content = appendInventoryEntry(content, MissingFile{overdue, StateAbsent, time.Now().Add(-maxAbsence)})
 	content = append(appendInventoryEntry(content, MissingFile{Ref: lost}), "torn"...)
