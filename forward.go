@@ -70,6 +70,12 @@ type forwarder struct {
 	carrierBytes int
 	// walk reads the history of the source.
 	walk keyhistory.Walk
+	// ancestry replaces walk for a range of keys, once walkCost exceeds that of a pass over the log.
+	ancestry *keyhistory.Ancestry
+	// isListingKeys holds during the first copy, whose keys ascend. Only that uses ancestry.
+	isListingKeys bool
+	// walkCost counts the blocks and the versions that walk has read since ancestry was built, weighted by their CPU time.
+	walkCost uint64
 	// pendingRefs has, by key, the attachments that neither dataset of this node stores.
 	pendingRefs map[string][]files.Ref
 }
@@ -107,6 +113,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	f.isListingKeys = true
 	for startAfter, isListed := "", false; !isListed; {
 		keys, err := listKeys(ctx, f.source, prefix, startAfter)
 		var copiedKeys []string
@@ -125,6 +132,7 @@ func (f *forwarder) run(ctx context.Context) (err error) {
 			startAfter = keys[len(keys)-1]
 		}
 	}
+	f.ancestry, f.isListingKeys = nil, false
 	changedKeys := map[string]bool{}
 	for change, err := range f.addRetries(feedContext, cancelFeed, changes) {
 		if err != nil {
@@ -226,6 +234,9 @@ func (f *forwarder) reportProgress(isListed bool) error {
 
 // addKey adds the operations that give the destination the source's live versions of key.
 func (f *forwarder) addKey(ctx context.Context, key string) error {
+	if err := f.updateAncestry(ctx, key); err != nil {
+		return err
+	}
 	var present, forwarded []store.Entry
 	if err := f.destination.table.UseVersions(ctx, key, func(live []store.Entry) (err error) {
 		present = live
@@ -235,8 +246,11 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 		return err
 	}
 	var copies []*block.Block
+	var ancestors []block.Version
+	hasAncestors := false
 	err := f.source.table.UseVersions(ctx, key, func(live []store.Entry) error {
 		stale, err := f.listSuperseded([]byte(key), live, present, forwarded)
+		ancestors, hasAncestors = f.ancestry.ListAncestors(f.source.gate.Store, key, live)
 		for copies = nil; len(live) > 0 && err == nil; live = live[1:] {
 			entry := live[0]
 			// Which version has superseded which is unknown, so each names all that are older.
@@ -257,7 +271,12 @@ func (f *forwarder) addKey(ctx context.Context, key string) error {
 		copies, err = f.copyPurgedTombstone(ctx, key, forwarded)
 	}
 	for i := 0; i < len(copies) && err == nil; i++ {
-		if err = f.addAncestors(ctx, copies[i]); err == nil {
+		if hasAncestors {
+			err = f.addListedAncestors(ctx, copies[i], ancestors, len(present) > 0)
+		} else {
+			err = f.addAncestors(ctx, copies[i])
+		}
+		if err == nil {
 			f.addCarrier(copies[i])
 		}
 	}

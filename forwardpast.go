@@ -14,6 +14,25 @@ import (
 // maxForwardedAncestors bounds the earlier versions that one forwarded version names. With forwardBatchKeys it keeps a carrier below block.MaxSupersedes.
 const maxForwardedAncestors = 100
 
+// versionReadCost is the CPU time of the index lookups for one version, in blocks of a pass over the log.
+const versionReadCost = 16
+
+// ancestryBudgetDivisor gives the ancestry of one forwarder its part of MaxResultBytes.
+const ancestryBudgetDivisor = 8
+
+// updateAncestry reads the whole log for key and the next ones, once the walks of single keys have cost as much.
+// A small selection of a long log thus never reads it, and a large one decodes each pack a few times instead of once per version.
+func (f *forwarder) updateAncestry(ctx context.Context, key string) (err error) {
+	if !f.isListingKeys || f.ancestry.Covers(key) || f.walkCost <= f.source.gate.GetRun().Store.View().End {
+		return nil
+	}
+	f.ancestry, f.walkCost = nil, 0
+	f.ancestry, err = keyhistory.ReadAncestry(ctx, f.source.table, keyhistory.AncestryOptions{
+		Prefix: f.options.Prefix + f.options.Key, FirstKey: key, MaxVersionCount: maxForwardedAncestors, MaxBytes: f.source.MaxResultBytes() / ancestryBudgetDivisor,
+	})
+	return err
+}
+
 // addAncestors makes copied, the carrier of one version, also supersede the newest versions that it has superseded in the source, directly or not.
 // Another forwarder may have copied any of them to a relay that is cut off. The carrier of a version that the destination knows has named the earlier ones.
 func (f *forwarder) addAncestors(ctx context.Context, copied *block.Block) error {
@@ -39,12 +58,48 @@ func (f *forwarder) addAncestors(ctx context.Context, copied *block.Block) error
 	return nil
 }
 
+// addListedAncestors is addAncestors, given the superseded versions of the key. Which live version has superseded which is unknown, so each
+// names all that are older. isPresent says that the destination has the key, and so may have named some.
+func (f *forwarder) addListedAncestors(ctx context.Context, copied *block.Block, superseded []block.Version, isPresent bool) error {
+	if len(superseded) == 0 {
+		return nil
+	}
+	return f.destination.gate.UseData(ctx, func() error {
+		operation, destination := &copied.Operations[0], f.destination.gate.Store
+		// A known version would be carried again for its new names, also one that the destination has purged.
+		if isKnown, err := isLiveOrSuperseded(destination, operation.Key, copied.GetVersion(0, nil)); isKnown || err != nil {
+			return err
+		}
+		ancestors := slices.Clone(operation.Supersedes)
+		for _, version := range superseded {
+			isNeeded := version.Time < copied.Time
+			if isNeeded && isPresent {
+				destination.LockPositions()
+				isNamed, err := destination.IsSuperseded(operation.Key, version, block.Dot{})
+				if destination.UnlockPositions(); err != nil {
+					return err
+				}
+				isNeeded = !isNamed
+			}
+			if isNeeded {
+				ancestors = append(ancestors, version)
+			}
+		}
+		operation.Supersedes = slices.Compact(slices.SortedFunc(slices.Values(ancestors), block.Version.Compare))
+		return nil
+	})
+}
+
 // addPredecessors adds what version has superseded in the source to the pending versions of f.walk. The caller is within UseData of the source.
 func (f *forwarder) addPredecessors(key []byte, version block.Version) error {
 	if f.walk.Key = key; f.walk.Store != f.source.gate.Store {
 		f.walk.Store, f.walk.Source = f.source.gate.Store, nil
 	}
+	lastPack := f.walk.Source
 	step, err := f.walk.ReadVersion(version)
+	if f.walkCost += versionReadCost; f.walk.Source != lastPack && f.walk.Source != nil {
+		f.walkCost += f.walk.Source.Range().Len()
+	}
 	// A carrier cannot supersede a version at block.MaxTime.
 	f.walk.AddPending(slices.DeleteFunc(slices.Clone(step.SupersededVersions), func(superseded block.Version) bool { return superseded.Time >= version.Time }))
 	return err

@@ -106,6 +106,40 @@ func TestForwardedVersionSupersedesAnOlderCopyFromAnotherRelay(t *testing.T) {
 	expectLiveValues(t, secondNorth, "north/hot", "[relay:39]")
 }
 
+// All keys but the first get their ancestors from a pass over the log.
+func TestForwardOfManyKeysSupersedesOlderCopiesFromAnotherRelay(t *testing.T) {
+	const keyCount, overwriteCount = 20, 3
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	second := fleet.openReady("second", identity.RoleRelay, relay)
+	north := fleet.createDataset("north", relay, second)
+	putAll := func(value string) {
+		var operations []dagkv.Operation
+		for index := range keyCount {
+			operations = append(operations, makePutRow(fmt.Sprintf("north/%04d", index), value))
+		}
+		applyOperations(t, relay, operations...)
+	}
+	putAll("first")
+	// Half of the keys are in the destination before the partition.
+	collectAll(t, relay.Forward(t.Context(), dagkv.ForwardOptions{Prefix: "north/000", To: "north"}))
+	putAll("stale")
+	secondNorth := waitForDataset(t, second, "north")
+	waitForConvergence(t, relay, second)
+	waitForConvergence(t, north, secondNorth)
+	requireNoError(t, second.SetSyncMode(dagkv.SyncOff))
+	forwardOnce(t, second)
+	for index := range overwriteCount {
+		putAll(fmt.Sprint(index + 1))
+	}
+	forwardOnce(t, relay)
+	requireNoError(t, second.SetSyncMode(dagkv.SyncFull))
+	waitForConvergence(t, north, secondNorth)
+	for index := range keyCount {
+		requireLiveValues(t, north, fmt.Sprintf("north/%04d", index), fmt.Sprint(overwriteCount))
+	}
+}
+
 func TestForwardOfAKeySelectsOnlyTheKeysBelowIt(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.open("relay", identity.RoleRelay)

@@ -11,7 +11,7 @@ The names of the source's index could not be used, since they have only half of 
 
 **Other places.** The carrier of a purged tombstone gets the same ancestors.
 
-**Cost.** The first copy reads the block of each ancestor, and the destination stores their names. For 20,000 keys with 5 imported versions each, that took 17 s of CPU time in place of 0.6 s, in one run on a busy machine.
-Most of it decodes packs; decoding only their keys was no faster. A repeated copy took 0.2 s. A stale copy that is over 100 overwrites old still stays a conflict until the next forward of its key.
+**Cost.** The first copy reads the block of each ancestor, and the destination stores their names. That was [too slow](forward-decodes-a-pack-per-version.md), so a large copy now reads the log in passes.
+A stale copy that is over 100 overwrites old still stays a conflict until the next forward of its key.
 
 **Tests.** `cases/datasets/second_forward_revives_overwritten_value.py`, `TestForwardedVersionSupersedesAnOlderCopyFromAnotherRelay`.
