@@ -1,11 +1,16 @@
 package store
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 func TestLayerDamageSurvivesARestartAndCanBeAbandoned(t *testing.T) {
@@ -61,4 +66,34 @@ func TestInstallationReusesTheValuesOfADiscardedOne(t *testing.T) {
 	}
 	f.commitLayers(installation, 150)
 	f.requireMergedState()
+}
+
+// Each pass removes another table of the index.
+func TestCarryReportsTheLossOfAnAbsentTable(t *testing.T) {
+	t.Parallel()
+	h, lossCount := generateEdits(t, rand.New(rand.NewPCG(1, 2)), 60), 0
+	for tableIndex, tableCount := 0, 1; tableIndex < tableCount; tableIndex++ {
+		f := newLayerFixture(t, vfs.NewMem(), h)
+		f.receiveBlocks(1)
+		f.installLayers(60)
+		f.close()
+		directory := layout.Directory{FS: f.options.FS, Path: "/data/index"}
+		names, err := directory.List()
+		tables := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+		requireNoError(t, errors.Join(err, directory.FS.Remove(directory.Join(tables[tableIndex]))))
+		tableCount = len(tables)
+		f.open()
+		f.deliver(h.blocks[:1], 1)
+		f.carry()
+		live, err := f.FindVersions([]byte("order/00"))
+		if requireNoError(t, err); len(live) == 0 {
+			lossCount++
+		}
+		if len(live) == 0 && f.GetLoss() == (Loss{}) {
+			t.Errorf("without %s the key order/00 is absent, and no loss is reported", tables[tableIndex])
+		}
+	}
+	if lossCount == 0 {
+		t.Error("no table had the only entries of order/00, expected one")
+	}
 }

@@ -207,8 +207,17 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, ski
 	if err = errors.Join(err, readError); err == nil {
 		err = commitBatch()
 	}
+	skipped.HasEntries, skipped.HasValues = skipped.HasEntries || r.hasAbsentTable(keyspace.State), skipped.HasValues || r.hasAbsentTable(keyspace.Value)
 	r.isIndexUnreadable = r.isIndexUnreadable || reader.log.hasBadSector
 	return carriedCount, skipped, err
+}
+
+// hasAbsentTable reports whether an index is known to lack a table that may have keys with prefix.
+func (r *retiredStore) hasAbsentTable(prefix byte) bool {
+	return slices.ContainsFunc(r.indexes, func(tables layout.Directory) bool {
+		isAbsent, _ := index.HasAbsentTable(tables.FS, tables.Path, []byte{prefix}, []byte{prefix + 1})
+		return isAbsent
+	})
 }
 
 // readPurgeTimeLimit returns the greatest intact time limit of the purges that the indexes at paths have merged.

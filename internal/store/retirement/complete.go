@@ -51,7 +51,10 @@ func (s *Set) ReleaseProof() {
 // and that the index has the effects of those.
 func (r *retiredStore) checkComplete(ctx context.Context, heads []block.Ref) error {
 	entry := r.set.record.getEntry(r.generation)
-	if r.isLeftover || r.hasUnlistedFiles || !entry.hasHeads || len(r.indexes) != 1 || r.isIndexSafe || !index.HasAllTables(r.directory.FS, r.indexes[0].Path) {
+	if r.isLeftover || r.hasUnlistedFiles || !entry.hasHeads || len(r.indexes) != 1 || r.isIndexSafe {
+		return errIncomplete
+	}
+	if isAbsent, isKnown := index.HasAbsentTable(r.directory.FS, r.indexes[0].Path, nil, nil); isAbsent || !isKnown {
 		return errIncomplete
 	}
 	// isCarried has the heads of the holes, and the unmerged blocks of the log so far. neededCounts has the other unmerged ancestors.
