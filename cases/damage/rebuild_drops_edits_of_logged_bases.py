@@ -50,7 +50,8 @@ write_cut("done")
 installation_count = read_log(tablet).count("installed layers")
 tablet.start()
 wait_for_convergence([relay, tablet])
-require(read_log(tablet).count("installed layers") > installation_count, "set-up: the tablet has not caught up by layers")
+# The log line follows the publication of the new state.
+require(poll_until(lambda: read_log(tablet).count("installed layers") > installation_count, 10) is not None, "set-up: the tablet has not caught up by layers")
 expected_values = scan_values(tablet)
 stop_node(tablet)
 
