@@ -12,3 +12,6 @@ A model reviewer, who wrote none of these changes, checked each one.
 | `released_data_opens_whole` and the fixtures of `internal/compatibility` | They add the fourth release. | Stricter. |
 | `tablets_with_one_name_strand_writes`, `after_position_returns_old_value_after_a_revert`, `pending_photos_stall_forwarder`, `lost_attachment_blocks_split_silently` | Wrapped lines, an unused import, and a function for a lambda. | Equivalent. |
 | `cases/lib/fleet.py`, `scripts/run-cases` and `runAndCheck` | They report logs after a failure. | No verdict or limit has changed. |
+| `TestPatchesSurviveFaults` | Padding makes the tablet prune, in place of a retention of 64 KiB. | The old one was wrong: it needed blocks that a tablet may prune. The new one was looser, since it never pruned while the first relay was away. It now also prunes during that relay's pause. It still prunes at fixed points only, so no kill falls within a prune. |
+| `waitUntilScriptIsTrue` | It repeats a failed evaluation. | As strict, by reading: a lasting error still fails, at the timeout. |
+| `measureNewTablet` in `bench` | It also counts an installed snapshot. | As strict, by reading: a catch-up without a snapshot still gives no transfer time. |

@@ -6,8 +6,8 @@
 |---|---|---|
 | `TestStatusPageLooksUpARecord` | Signing out reloads the page, and the poll's evaluation failed if it overlapped that. | The poll takes an error for "not yet", and reports the last one at its timeout. |
 | `TestSnapshotCommands` | The benchmark saw a snapshot only while it was in progress, and a small one fitted between two polls. | It also reads the count of installations. |
-| `TestPatchesSurviveFaults` | Its check needs every block on one relay. A tablet prunes blocks that no relay has above twice its retention, which was 128 KiB there, or under a second of the load. While one relay was paused and the other lagged, blocks left the fleet's history, as documented. | The retention exceeds all patches. Padding makes the tablet prune four times under load, and each padding awaits its merge on that relay. |
+| `TestPatchesSurviveFaults` | Its check needs every block on one relay. A tablet prunes blocks that no relay has above twice its retention, which was 128 KiB there, or under a second of the load. While one relay was paused and the other lagged, blocks left the fleet's history, as documented. | The retention exceeds all patches. Padding makes the tablet prune five times under load, and each padding awaits its merge on a relay. |
 
 **A wrong guess.** The first replacement awaited `wait=relay` for each padding, and failed 2 of 4 runs. That wait also ends for a staged block. The lagging relay had staged over 8 MiB behind a pruned parent, took a snapshot, and kept only that much of them.
 
-**Cost.** The tablet now prunes at four points of the test, and no longer while the first relay is down.
+**Cost.** The tablet now prunes at five points of the test, and no longer all the time.

@@ -44,6 +44,7 @@ func TestPatchesSurviveFaults(t *testing.T) {
 	t.Log("SIGSTOP")
 	requireNoError(t, relay1.Process().Pause(), tablet1.Process().Pause())
 	load.waitForPatches(f.listOtherNodes(relay1, tablet1)...)
+	f.pruneLog(pruningTablet, relay2)
 	requireNoError(t, relay1.Process().Resume(), tablet1.Process().Resume())
 	f.pruneLog(pruningTablet, relay1)
 	load.waitForPatches(f.nodes...)
