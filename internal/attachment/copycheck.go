@@ -90,17 +90,25 @@ func (s *Service) needsHandOver(ref files.Ref) bool {
 }
 
 // listUnconfirmedCache returns those of a tablet's refs that fewer than relayCount relays have, and offers those that none has.
-// The tablet may be connected to only one relay, whose unpinned copy proves a second one.
+// A relay asks the others about a file that no second connected relay has.
 func (s *Service) listUnconfirmedCache(ctx context.Context, refs []files.Ref, relayCount int) []files.Ref {
 	const replicatedCount = 2
-	counts := make(map[files.Ref]int)
-	for _, p := range s.listHolders() {
-		_ = p.queryBatches(ctx, refs, func(ref files.Ref, isReplicated bool) { // A file without an answer stays unconfirmed.
-			if counts[ref]++; isReplicated {
+	counts, holders := make(map[files.Ref]int), s.listHolders()
+	askHolders := func(kind queryKind, visit func(ref files.Ref, hasSecondCopy bool)) {
+		for _, p := range holders {
+			_ = p.queryBatches(ctx, refs, kind, visit) // A file without an answer stays unconfirmed.
+			refs = slices.DeleteFunc(refs, func(ref files.Ref) bool { return counts[ref] >= max(1, relayCount) })
+		}
+	}
+	if len(holders) >= relayCount {
+		askHolders(queryQuestion, func(ref files.Ref, _ bool) { counts[ref]++ })
+	}
+	if relayCount >= replicatedCount {
+		askHolders(queryOnTwoRelays, func(ref files.Ref, hasSecondCopy bool) {
+			if counts[ref] = 1; hasSecondCopy {
 				counts[ref] = replicatedCount
 			}
 		})
-		refs = slices.DeleteFunc(refs, func(ref files.Ref) bool { return counts[ref] >= max(1, relayCount) })
 	}
 	absent := slices.DeleteFunc(slices.Clone(refs), func(ref files.Ref) bool { return counts[ref] > 0 })
 	refs = slices.DeleteFunc(refs, func(ref files.Ref) bool { return counts[ref] == 0 })
@@ -108,17 +116,22 @@ func (s *Service) listUnconfirmedCache(ctx context.Context, refs []files.Ref, re
 }
 
 // queryBatches calls visit for each of refs that the peer has. Its timeout keeps a paused peer from delaying the queries to the others for long.
-func (p *Peer) queryBatches(ctx context.Context, refs []files.Ref, visit func(ref files.Ref, isReplicated bool)) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout*time.Duration(1+len(refs)/maxQueuedFiles))
+// From a relay that predates queryOnTwoRelays, hasSecondCopy says only that it has unpinned the file.
+func (p *Peer) queryBatches(ctx context.Context, refs []files.Ref, kind queryKind, visit func(ref files.Ref, hasSecondCopy bool)) error {
+	ctx, cancel := limitQueryTime(ctx, len(refs))
 	defer cancel()
 	for batch := range slices.Chunk(refs, wire.MaxAttachmentCount) {
-		answer, err := p.query(ctx, batch, queryQuestion)
+		answer, err := p.query(ctx, batch, kind)
 		if err != nil {
 			return err
 		}
+		secondCopyBits := answer.SecondRelayBits
+		if len(secondCopyBits) != len(batch) {
+			secondCopyBits = answer.ReplicatedBits
+		}
 		for i, ref := range batch {
 			if answer.StoredBits[i] {
-				visit(ref, answer.ReplicatedBits[i])
+				visit(ref, secondCopyBits[i])
 			}
 		}
 	}
@@ -141,7 +154,7 @@ func (s *Service) requirePeerCopies(ctx context.Context, refs []files.Ref) error
 	for batch := range slices.Chunk(slices.DeleteFunc(refs, func(ref files.Ref) bool { return !referenced[ref] }), wire.MaxAttachmentCount) {
 		for _, p := range peers {
 			isStored := make(map[files.Ref]bool)
-			_ = p.queryBatches(ctx, batch, func(ref files.Ref, _ bool) { isStored[ref] = true }) // A peer that does not answer has no copy.
+			_ = p.queryBatches(ctx, batch, queryQuestion, func(ref files.Ref, _ bool) { isStored[ref] = true }) // A peer that does not answer has no copy.
 			batch = slices.DeleteFunc(batch, func(ref files.Ref) bool { return isStored[ref] })
 		}
 		if ctx.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -266,8 +267,10 @@ func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	if takesOffer && p.isHolder() {
 		s.unpin(stored...)
 	}
-	if query.AsksForSecondRelay && takesFiles && p.config.IsRelay {
+	if query.AsksForSecondRelay && s.config.IsRelay {
 		others := slices.DeleteFunc(s.listHolders(), func(other *Peer) bool { return other.config.Name == p.config.Name })
+		// A stalled relay outlasts the timeout of the peer, so the next query must not begin with the same one.
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		unconfirmed := listAbsentOn(p.ctx, others, slices.Clone(stored), 1, queryOffer)
 		for i, file := range query.Files {
 			isConfirmed := answer.StoredBits[i] && !slices.Contains(unconfirmed, files.Ref{ID: file.ID, Size: int64(file.Size)})

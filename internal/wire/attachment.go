@@ -29,7 +29,7 @@ type AttachmentQuery struct {
 	// that long without a reference. A relay fetches such a file even without IsOffer, and keeps it for the rest of its retention.
 	// If that has ended, it answers as for IsOfCache. A relay that predates the field fetches only an offered file, and restarts its retention.
 	UnreferencedMilliseconds []uint64
-	// AsksForSecondRelay, from a relay, makes a relay ask its other relays too, for AttachmentAnswer.SecondRelayBits.
+	// AsksForSecondRelay makes a relay ask its other relays too, for AttachmentAnswer.SecondRelayBits.
 	AsksForSecondRelay bool
 }
 
