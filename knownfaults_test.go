@@ -1,11 +1,13 @@
 package dagkv_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
@@ -53,4 +55,25 @@ func TestKnownFaultNewAuthorityRevivesARelayWhoseRevocationWasMissed(t *testing.
 		return status.State == dagkv.StateReady || slices.Equal(status.AwaitedDevices, []string{"retired"})
 	})
 	knownfault.ExpectFailure(t, status.State == dagkv.StateReady, "a wiped tablet waits for a relay that the previous CA has revoked")
+}
+
+func TestKnownFaultPrunedPositionNeedsAPeer(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	written := putValue(t, relay, "order", "open")
+	overwriteKeys(t, relay, 1, 100, 5000)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete {
+		t.Fatal("the tablet took no snapshot")
+	}
+	requireNoError(t, errors.Join(relay.Close(), tablet.Close()))
+	tablet = fleet.open("tablet", identity.RoleTablet)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	err := tablet.WaitForPosition(ctx, written.Position)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		requireNoError(t, err)
+	}
+	knownfault.ExpectFailure(t, err == nil, "an offline tablet does not recognize the position of a write that a snapshot has merged")
 }

@@ -28,6 +28,11 @@ func (n *Node) isUnlistedRelay(name string) bool {
 	return descriptor != nil && !descriptor.HasRelay(name) && !descriptor.HasFormerRelay(name)
 }
 
+func (n *Node) hasOnlyTabletAddresses() bool {
+	mesh := n.mesh.Load()
+	return mesh != nil && mesh.HasOnlyTabletAddresses()
+}
+
 func (n *Node) hasSeeds() bool { return len(n.options.Peers) > 0 || n.name != DefaultDataset }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {

@@ -31,7 +31,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials, Resources: n.transfers,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, IsUnlistedRelay: n.isUnlistedRelay, IsStayingRelay: n.isStayingRelay,
-		GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
+		GetHealth: n.newHealthReporter(replicaStore), HasOnlyTabletAddresses: n.hasOnlyTabletAddresses, Release: GetRelease(),
 		PreviouslyRevoked: n.revocations.ListPreviouslyRevoked(),
 		FS:                fileutil.Disk, Directory: n.directories.partial,
 		SegmentDirectory: n.directories.segments, LayerDirectory: n.directories.cuts,

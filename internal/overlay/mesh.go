@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/statement"
@@ -44,6 +45,8 @@ type Mesh struct {
 	group      sync.WaitGroup
 	seedsTried chan struct{}
 	closeOnce  sync.Once
+	// hasOnlyTabletAddresses is the planner's result as of the last plan.
+	hasOnlyTabletAddresses atomic.Bool
 
 	// Overlay.mutex guards the remaining fields.
 
@@ -117,6 +120,7 @@ func (m *Mesh) plan(now time.Time) time.Time {
 	if m.planTime.Sub(now) < planSlack {
 		m.planTime = now
 		next := m.planner.Plan(now)
+		m.hasOnlyTabletAddresses.Store(m.planner.HasOnlyTabletAddresses())
 		if m.planTime.IsZero() { // Plan itself has caused an event.
 			return next
 		}
@@ -173,6 +177,9 @@ func (m *Mesh) ByteCounts() (received, sent uint64) {
 // start has failed once or reached Serve. A link has reached Serve when Serve
 // first calls Send or Receive on it.
 func (m *Mesh) SeedsTried() <-chan struct{} { return m.seedsTried }
+
+// HasOnlyTabletAddresses reports whether no known address may be that of a relay. It takes no lock.
+func (m *Mesh) HasOnlyTabletAddresses() bool { return m.hasOnlyTabletAddresses.Load() }
 
 // ListFailures lists the peers whose last dial or connection failed, and that are not connected now.
 func (m *Mesh) ListFailures() []topology.Failure {

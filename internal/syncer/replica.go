@@ -69,6 +69,8 @@ type Config struct {
 	IsUnlistedRelay func(name string) bool
 	// IsStayingRelay, under the same rules, reports whether a relay holds the dataset and is not leaving it.
 	IsStayingRelay func(name string) bool
+	// HasOnlyTabletAddresses, under the same rules, reports whether no seed and no learned address may be that of a relay.
+	HasOnlyTabletAddresses func() bool
 	// GetHealth returns what the relays report for this node. Only Tick calls it.
 	GetHealth func(now time.Time) readiness.OwnHealth
 	// Release is the version of dagkv that they report.

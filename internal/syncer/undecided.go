@@ -57,11 +57,13 @@ func (r *Replica) askAboutUndecided() {
 	})
 }
 
-// needsRelayForVerdicts reports whether this node is a tablet that is cut off from the relays. The first release has recorded no relay.
+// needsRelayForVerdicts reports whether this node is a tablet that is cut off from the relays.
+// The first release has recorded only their addresses, and a fleet may have none.
 func (r *Replica) needsRelayForVerdicts() bool {
 	_, knowsRelay := r.devices.table.FindOtherRelay()
 	reachesRelay := r.config.IsRelay || r.tree.ReachesRelay() && r.upstream != nil && r.upstream.offer.hasAnnouncement
-	return !reachesRelay && (knowsRelay || r.store.View().HasDotless())
+	mayHaveRelayAddress := r.config.HasOnlyTabletAddresses == nil || !r.config.HasOnlyTabletAddresses()
+	return !reachesRelay && (knowsRelay || mayHaveRelayAddress && r.store.View().HasDotless())
 }
 
 func isProvisional(verdict block.Verdict) bool { return !verdict.IsFinal }

@@ -131,6 +131,11 @@ func (p *Planner) ListAddresses() (addresses []SavedAddress) {
 	return addresses
 }
 
+// HasOnlyTabletAddresses reports whether every seed and every learned address is known to be that of a tablet.
+func (p *Planner) HasOnlyTabletAddresses() bool {
+	return !slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool { return entry.role != identity.RoleTablet })
+}
+
 func newAddressBook(seeds []string) addressBook {
 	book := addressBook{entriesByAddress: map[string]*addressEntry{}}
 	for _, address := range seeds {
