@@ -24,6 +24,7 @@ func undoOrigin(t *testing.T, restored, undone string) string {
 	t.Helper()
 	d, other := mergeValues(t, restored), mergeValues(t, undone)
 	d.AddUndoneOrigins(other.GetOrigin())
+	other.lastEdits = other.vector.dots // A revert reads the version of each patch.
 	d.AddUndoneEdits(EditSet{}.AddLastEdit(other))
 	stored, err := d.EncodeStored(maxStoredBytes)
 	requireNoError(t, err)
@@ -32,16 +33,28 @@ func undoOrigin(t *testing.T, restored, undone string) string {
 
 func TestLatePatchOfAnUndonePutChangesOnlyItsLeaves(t *testing.T) {
 	for seed := range *seedCount {
-		original, late := drawDocument(t, seed), makePatch(`{"late":1}`)
+		original := drawDocument(t, seed)
 		undone := patchValues(t, Dot{1, 2e9}, makePatch(`{"a":{"b":7},"added":1,"c":null}`), `{"a":{"z":1},"b":"wrong","c":2,"late":0}`)
-		restored, patched := undoOrigin(t, original, undone), patchValues(t, Dot{2, 3e9}, late, undone)
-		expected := mergeValues(t, patchValues(t, Dot{2, 3e9}, late, original))
-		for _, values := range [][]string{{restored, patched}, {patched, restored}} {
-			actual := mergeValues(t, values...)
-			if !areValuesEqual(actual.EncodeObject(), expected.EncodeObject()) || !reflect.DeepEqual(listConflictValues(actual), listConflictValues(expected)) ||
-				!maps.Equal(listLeafRanks(actual), listLeafRanks(expected)) {
-				t.Fatalf("seed %d: the merge of %s is %s with %d conflicts, expected the content of %s", seed, values, actual.EncodeObject(), actual.CountConflicts(), original)
-			}
+		checkLatePatch(t, seed, original, undone)
+		drawn := mergeValues(t, drawDocument(t, seed+*seedCount))
+		drawn.origin = Origin{2e9, 1}
+		stored, err := drawn.EncodeStored(maxStoredBytes)
+		requireNoError(t, err)
+		checkLatePatch(t, seed, original, string(stored))
+	}
+}
+
+// checkLatePatch requires that a patch of undone, merged with the revert to original, gives what that patch of original would.
+func checkLatePatch(t *testing.T, seed uint64, original, undone string) {
+	t.Helper()
+	late := makePatch(`{"late":1}`)
+	restored, patched := undoOrigin(t, original, undone), patchValues(t, Dot{2, 3e9}, late, undone)
+	expected := mergeValues(t, patchValues(t, Dot{2, 3e9}, late, original))
+	for _, values := range [][]string{{restored, patched}, {patched, restored}} {
+		actual := mergeValues(t, values...)
+		if !areValuesEqual(actual.EncodeObject(), expected.EncodeObject()) || !reflect.DeepEqual(listConflictValues(actual), listConflictValues(expected)) ||
+			!maps.Equal(listLeafRanks(actual), listLeafRanks(expected)) {
+			t.Fatalf("seed %d: the merge of %s is %s with %d conflicts, expected the content of %s", seed, values, actual.EncodeObject(), actual.CountConflicts(), original)
 		}
 	}
 }
