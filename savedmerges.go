@@ -22,6 +22,10 @@ func (n *Node) saveMerges(run *instance.Run) {
 		case <-run.Running.Done():
 			return
 		}
+		if !n.maySaveMerges(run) {
+			delay = min(interval, time.Minute)
+			continue
+		}
 		view := run.Store.View()
 		timeline, end := run.GetWatchTimeline(view), previousEnd
 		if previousEnd = view.End; n.isRelay() {
@@ -41,4 +45,14 @@ func (n *Node) saveMerges(run *instance.Run) {
 			delay = interval
 		}
 	}
+}
+
+// maySaveMerges is false on a node that may lack a put or a delete which the relays have. Its merge would be concurrent with that write,
+// and so become a conflict, or the value of a purged key.
+func (n *Node) maySaveMerges(run *instance.Run) bool {
+	host := attachmentHost{n, run}
+	if !n.isRelay() {
+		return host.IsCurrent() && n.Status().NoRelaySince.IsZero()
+	}
+	return host.IsCurrent() || len(host.ListRelays()) == 0 && host.IsIsolated()
 }

@@ -104,6 +104,7 @@ func (t *Table) makeMergeOperation(key []byte, live []store.Entry) (*store.Opera
 			return nil, err
 		}
 		if version.CountConflicts() > merged.CountConflicts() || !merged.HasVisibleObject(content.Value) {
+			merged.ClearLastEdits()
 			operation.Value, err = merged.EncodeStored(api.MaxValueBytes)
 			return operation, err
 		}
