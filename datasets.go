@@ -91,7 +91,8 @@ func (n *Node) ListDatasets() []DatasetStatus {
 			statuses[index].Status = n.describeFailedOpen(err)
 		}
 	}
-	return statuses
+	// The manager lists a dataset until its store has closed.
+	return slices.DeleteFunc(statuses, func(listed DatasetStatus) bool { return listed.Status.Health.Code == HealthLeft })
 }
 
 // WatchDatasets yields the datasets of ListDatasets at once, and again after each change, until ctx ends or the node closes.

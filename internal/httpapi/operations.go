@@ -20,7 +20,14 @@ import (
 // maxControlBodyBytes bounds the bodies that carry no data: faults and revocations.
 const maxControlBodyBytes = 4 << 20
 
-func (s *Server) handleStatus(x *exchange) error { return x.writeJSON(x.node.Status()) }
+func (s *Server) handleStatus(x *exchange) error {
+	status := x.node.Status()
+	// The dataset is listed until its store has closed.
+	if status.Health.Code == dagkv.HealthLeft {
+		return protocol.Errorf(dagkv.ErrUnknownDataset, "%s", status.Health.Message)
+	}
+	return x.writeJSON(status)
+}
 
 func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	timeout, err := x.parseTimeout(math.MaxInt64)

@@ -18,7 +18,7 @@ type HealthCode string
 // first one that applies, so that a root cause hides its consequences.
 const (
 	HealthRevoked       HealthCode = "revoked"
-	HealthLeft          HealthCode = "left" // Only a FleetDevice has it: the device's access to the dataset has ended.
+	HealthLeft          HealthCode = "left" // The device's access to the dataset has ended.
 	HealthStorageError  HealthCode = "storage_error"
 	HealthJoining       HealthCode = "joining"
 	HealthRecovering    HealthCode = "recovering"
