@@ -78,7 +78,8 @@ func TestTakeoverNeedsContactAfterDisconnect(t *testing.T) {
 	f.runFor(2)
 	f.tables[1].Observe(f.now, "tablet", earlier, false)
 	f.runFor(1)
-	if report := f.getReport(2, "tablet"); report.IsConnected || !report.LastContact.Equal(lastContact) {
+	// ListFleet would limit that time to the clock of relay2.
+	if report := f.tables[2].byName["tablet"].Report; report.IsConnected || !report.LastContact.Equal(lastContact) {
 		t.Errorf("the report is %+v after an earlier contact, expected the disconnect at %s", report, lastContact)
 	}
 	// The device has been wiped since, so its position is lower.

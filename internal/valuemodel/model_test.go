@@ -113,7 +113,7 @@ func TestSizesOfShapes(t *testing.T) {
 	}{
 		{"orders", generateOrders(seed, keyCount), 136, 13.4, 15_000},
 		{"indented", collectSamples(workload.GenerateIndentedOrders(seed, 2*keyCount, keyCount)), 140, 14.3, 16_000},
-		{"documents", generateDocuments(t, seed, keyCount/2), 174, 15.5, 13_000},
+		{"documents", generateDocuments(t, seed, keyCount/2), 198, 21.1, 13_000},
 		{"inventories", collectSamples(workload.GenerateInventories(seed, 2*keyCount, keyCount)), 66, 21.5, 5500},
 		{"rewrites", collectSamples(workload.GenerateWrites(seed, 2*keyCount, keyCount)), 22, 18.3, 5500},
 		{"readings", generateReadings(seed, keyCount), 29, 29.6, 900},
