@@ -18,6 +18,6 @@
 
 **Cost.** A relay that is not current, or a site without a relay, keeps replaced members until that ends. A clone's edit behind a saved merge looks replaced, as it does behind any other patch.
 
-**Still open.** The third symptom. A put or delete of several versions could be dated 2 ms after the winner, but the fourth release would not do so, and the conflict would remain. Removing that needs a version which ends with its inputs, and the store has none. The saved merges stay, since without them each concurrent patch keeps replaced members, and nothing reports it.
+**Still open.** The third symptom. A put or delete of several versions could be dated 2 ms after the winner, but the fourth release would not do so, and the conflict would remain. Removing that needs a version which ends with its inputs, and the store has none. The saved merges stay, since without them each concurrent patch keeps replaced members, and nothing reports it. An import also takes a merge that is saved after its ticket for the write of a slow clock, and keeps what it replaces as a conflict.
 
-**Tests.** The cases `saved_merge_reports_corrected_edit` and `offline_merge_revives_purged_key`. The expected failures `saved_merge_conflicts_with_offline_delete` and `saved_merge_defeats_delete_of_slow_clock`.
+**Tests.** The cases `saved_merge_reports_corrected_edit` and `offline_merge_revives_purged_key`. The expected failures `saved_merge_conflicts_with_offline_delete`, `saved_merge_conflicts_with_import` and `saved_merge_defeats_delete_of_slow_clock`.
