@@ -65,8 +65,12 @@ func (s *Store) makeLayerScrubSetting() Setting {
 
 // AbandonDamagedValues removes those of versions that are live and whose bytes a layer file has lost, and reports the loss. A snapshot can then be served.
 // It keeps a version behind a read error, which may end. It leaves no name, so a verification with a peer that has a version restores it.
+// It keeps all versions of a dataset with purges, since such a peer would take their absence for a purge, and remove its own copies.
 // The caller runs it on the goroutine that commits installations.
 func (s *Store) AbandonDamagedValues(versions []KeyVersion) error {
+	if s.View().Purges.Exist() {
+		return nil
+	}
 	lost := slices.DeleteFunc(slices.Clone(versions), func(version KeyVersion) bool { return !s.isLayerValueDestroyed(version) })
 	if len(lost) == 0 {
 		return nil
