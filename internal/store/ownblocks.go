@@ -232,7 +232,8 @@ func (s *Store) MergeJournal() error {
 
 // CarryJournal follows a catch-up. It writes carriers for the blocks of the journal that still cannot merge,
 // and reports the unconfirmed ones that are destroyed. It may be repeated, also after a crash.
-func (s *Store) CarryJournal() error {
+// areAncestorsRetired says that a retired store has the effects of all their unmerged ancestors, so that those are no loss.
+func (s *Store) CarryJournal(areAncestorsRetired bool) error {
 	s.carryMutex.Lock()
 	defer s.carryMutex.Unlock()
 	if err := s.resolveJournalParents(); err != nil {
@@ -261,7 +262,7 @@ func (s *Store) CarryJournal() error {
 			carriedCount, err := s.carryUnmerged(carriers)
 			loss.ReissuedCount += uint64(carriedCount)
 			// A clone's count also keeps blocks from merging whose ancestors are intact.
-			hasLostAncestor = hasLostAncestor || carriedCount > 0 && run.countedCount < run.Last.Dot.Sequence
+			hasLostAncestor = hasLostAncestor || carriedCount > 0 && !areAncestorsRetired && run.countedCount < run.Last.Dot.Sequence
 			return err
 		}); err != nil {
 			return err

@@ -164,7 +164,7 @@ func TestStartTakesTheLastWritesFromTheLog(t *testing.T) {
 			s := openBesideJournal(t, f.disk, f.history.blocks[0])
 			requireNoError(t, s.MergeJournal())
 			s.deliver(f.history.blocks[3:4], 1)
-			requireNoError(t, s.CarryJournal())
+			requireNoError(t, s.CarryJournal(false))
 			s.requireJournal(3, Loss{})
 		})
 	}
@@ -184,7 +184,7 @@ func TestWritesWithoutAnAncestorAreCarriedAndDestroyedOnesReported(t *testing.T)
 		if hasUnmerged, err := s.HasUnmergedWrites(); !hasUnmerged || err != nil {
 			t.Fatalf("HasUnmergedWrites = %t, %v before the carriers", hasUnmerged, err)
 		}
-		requireNoError(t, errors.Join(s.CarryJournal(), s.CarryJournal()))
+		requireNoError(t, errors.Join(s.CarryJournal(false), s.CarryJournal(false)))
 		s.requireJournal(4, Loss{LostCount: 1, ReissuedCount: 3})
 		for _, written := range f.history.blocks[1:] {
 			if live, err := s.FindVersions(written.Operations[0].Key); err != nil || (len(live) == 0) != (written == destroyed) {
@@ -376,7 +376,7 @@ func TestDestroyedWriteIsReportedBesideTheBranchOfAClone(t *testing.T) {
 				branch = append(branch, f.history.addKeyedBlock(t, dot, fmt.Sprint("clone/", index), branch[len(branch)-1].hash))
 			}
 			s := openBesideJournal(t, f.disk, branch...)
-			requireNoError(t, s.CarryJournal())
+			requireNoError(t, s.CarryJournal(false))
 			s.requireJournal(3, Loss{LostCount: 1, ReissuedCount: 2})
 			for _, written := range intact {
 				s.requireVersionCount(string(written.Operations[0].Key), 1)
@@ -401,7 +401,7 @@ func TestDestroyedLastWriteIsReportedUnderThePrunedBranchOfAClone(t *testing.T) 
 			s := openBesideJournal(t, f.disk, branch...)
 			s.pruneAll()
 			requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: destroyed.Dot.Writer, First: destroyed.Dot.Sequence}))
-			if requireNoError(t, s.CarryJournal()); s.GetLoss().LostCount != 1 {
+			if requireNoError(t, s.CarryJournal(false)); s.GetLoss().LostCount != 1 {
 				t.Errorf("the loss is %+v, expected 1 block", s.GetLoss())
 			}
 		})

@@ -278,15 +278,25 @@ func (s *successor) commitCarriers(carriers []*block.Block) (carriedCount int, e
 	return carriedCount, err
 }
 
-// makeVersionCarrier returns nil if the store has the version, unless that is a delete that an earlier carry has read without its author.
-// The carrier supersedes the live versions that the retired index has superseded.
+// makeVersionCarrier returns a carrier that supersedes the live versions that the retired index has superseded. It returns nil
+// if the store has the version and none of those, unless that is a delete that an earlier carry has read without its author.
 func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, error) {
 	s.LockPositions()
 	live, err := s.state.FindCommittedVersions(version.Key)
 	s.UnlockPositions()
+	// The carrier of a block names only its direct predecessors, which the store may never have had.
+	var superseded []block.Version
+	for _, entry := range slices.Backward(live) {
+		if entry.Version.Time < version.Version.Time && version.HasSuperseded(entry.Version) {
+			superseded = append(superseded, entry.Version)
+		}
+	}
 	isLive := slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version.Version })
-	if err != nil || isLive && (!version.Deleted || !s.wouldAddAuthor(version.Key, version.Version, version.Author, live)) {
+	if err != nil || isLive && len(superseded) == 0 && (!version.Deleted || !s.wouldAddAuthor(version.Key, version.Version, version.Author, live)) {
 		return nil, err
+	}
+	if version.LacksContent && !s.fillContent(&version, live) {
+		return nil, nil //nolint:nilnil // There is no value to carry.
 	}
 	// Without a dot, nothing tells a concurrent version from one whose name is forgotten, or whose key is purged.
 	hasLater := len(live) > 0 && live[0].Version.Compare(version.Version) > 0
@@ -294,12 +304,7 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 		return nil, nil //nolint:nilnil // See the comment.
 	}
 	carrier := makeEntryCarrier(version.Key, version.Entry, Content{Author: version.Author, Value: version.Value})
-	for _, entry := range slices.Backward(live) {
-		if entry.Version.Time < version.Version.Time && version.HasSuperseded(entry.Version) {
-			carrier.Operations[0].Supersedes = append(carrier.Operations[0].Supersedes, entry.Version)
-		}
-	}
-	if !hasLater || len(carrier.Operations[0].Supersedes) == 0 {
+	if carrier.Operations[0].Supersedes = superseded; !hasLater || len(superseded) == 0 {
 		return carrier, nil
 	}
 	// Any write of the key may have superseded those, so they are no evidence against the count of version. Such a carrier only removes them.
@@ -310,6 +315,17 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 		carrier.Origin = &block.Origin{HashPrefix: carrier.Origin.HashPrefix, IsAncestor: true}
 	}
 	return carrier, err
+}
+
+// fillContent sets the Content of version, and reports whether that is one of live and readable.
+func (s *Store) fillContent(version *state.IntactVersion, live []Entry) bool {
+	index := slices.IndexFunc(live, func(entry Entry) bool { return entry.Version == version.Version })
+	if index < 0 {
+		return false
+	}
+	content, err := s.state.ReadContent(version.Key, live[index])
+	version.Content = content
+	return err == nil
 }
 
 // wouldAddAuthor reports whether author is known, and version is one of live and a delete without an author.

@@ -56,8 +56,8 @@ type Successor interface {
 	HasEffect(key []byte, entry state.Entry) bool
 	// GetPurgeTimeLimit returns the greatest time limit of the merged purges.
 	GetPurgeTimeLimit() uint64
-	// CarryJournal is Carry for the unmerged blocks of the journal, durably.
-	CarryJournal() error
+	// CarryJournal is Carry for the unmerged blocks of the journal, durably. With areAncestorsRetired, it reports no unmerged ancestor as a loss.
+	CarryJournal(areAncestorsRetired bool) error
 	// AddPrunedIDs durably records that the merged blocks include ids.
 	AddPrunedIDs(ids []block.ID) error
 	// RecordLoss durably reports that a block which the retired store had merged is gone.
@@ -250,14 +250,28 @@ func (s *Set) Carry(ctx context.Context, now time.Time) error {
 				return err
 			}
 		}
-		err := s.successor.CarryJournal()
-		for i := 0; i < len(s.stores) && err == nil; i++ {
-			if err = s.stores[i].carry(ctx); err != nil {
-				err = fmt.Errorf("carry the retired store in %s: %w", s.stores[i].directory.Path, err)
+		// A complete store has the order of the journal's blocks among the others. The carrier of an earlier block would be omitted
+		// after that of a later one, and with it the names of the versions that an absent device may still deliver.
+		isComplete := len(s.stores) == 1 && s.stores[0].isComplete
+		if isComplete {
+			if err := s.carryStores(ctx); err != nil {
+				return err
 			}
 		}
-		return err
+		if err := s.successor.CarryJournal(isComplete); err != nil {
+			return err
+		}
+		return s.carryStores(ctx)
 	})
+}
+
+func (s *Set) carryStores(ctx context.Context) error {
+	for _, retired := range s.stores {
+		if err := retired.carry(ctx); err != nil {
+			return fmt.Errorf("carry the retired store in %s: %w", retired.directory.Path, err)
+		}
+	}
+	return nil
 }
 
 // NeedsSpace reports whether a catch-up of the size of the retired stores would not fit beside them.

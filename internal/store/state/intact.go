@@ -80,6 +80,8 @@ type IntactVersion struct {
 	Names NameSet
 	// HasLostEntry says that damage has destroyed all of Entry but Version.
 	HasLostEntry bool
+	// LacksContent says that the index has no value for Entry, as for one in the log. Only Names can be carried then.
+	LacksContent bool
 	// unnamed has the ascending hashes of PutUnnamedVersions.
 	unnamed []uint64
 }
@@ -134,6 +136,7 @@ func (d SkippedDamage) MayHideVersions() bool { return d.HasEntries || d.HasValu
 
 // VisitIntactVersions calls visit, in the order of keys and versions, for each version of source whose value
 // is intact and which no intact entry or name supersedes, until visit returns false. It omits the markers of purges.
+// It also visits each version without a value whose key has superseded versions, with LacksContent.
 func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (skipped SkippedDamage, err error) {
 	fileSystem, directories := source.Layers.FS, source.IndexPaths
 	unnamed, err := readUnnamedVersions(fileSystem, directories)
@@ -180,8 +183,9 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 			if !isUncollected && !version.Names.Contains(name) {
 				more = visit(version)
 			}
-		} else if usesEntry && !entries.IsDeleted && source.OnOmitted != nil {
-			source.OnOmitted(version.Key, version.Entry)
+		} else if usesEntry && !entries.IsDeleted {
+			version.Names, version.unnamed = names.read(version.Key), unnamed
+			more = source.visitOmitted(version, visit)
 		}
 		if usesEntry {
 			hasEntry = entries.Next()
@@ -192,6 +196,15 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 	}
 	skipped.HasEntries, skipped.HasValues, skipped.HasNames = entries.HasSkippedDamage, values.HasSkippedDamage, names.iterator.HasSkippedDamage
 	return skipped, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
+}
+
+// visitOmitted takes a live entry that has no value or is a marker, and returns false if visit does.
+func (s *IntactSource) visitOmitted(version IntactVersion, visit func(IntactVersion) bool) bool {
+	if s.OnOmitted != nil {
+		s.OnOmitted(version.Key, version.Entry)
+	}
+	version.LacksContent = true
+	return version.Purged || len(version.Names.Names)+len(version.unnamed) == 0 || visit(version)
 }
 
 // intactLayers reads the values that a closed index has left in layer files, in ascending order of keys.
