@@ -64,6 +64,8 @@ type Node struct {
 	isUnlisted bool
 	// hasStatus tells the replica, which runs before the network starts, that it may call Status.
 	hasStatus atomic.Bool
+	// hasOverdueMembers is the result of trackReplacedMembers.
+	hasOverdueMembers atomic.Bool
 	// links maps the name of each connected peer to its *overlay.Link.
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.

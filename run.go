@@ -67,7 +67,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		defer close(isRunSet)
 		run.SyncTasks.Go(func() {
 			<-isRunSet
-			n.saveMerges(run)
+			n.trackReplacedMembers(run)
 		})
 	}
 	n.gate.SetRun(run, func(change func()) {

@@ -87,7 +87,7 @@ func (n *Node) Status() Status {
 	status.UnreplicatedAttachmentBytes, status.PinnedAttachmentBytes = attachments.UnreplicatedBytes, attachments.PinnedBytes
 	status.DamagedAttachments, status.AttachmentsRefused = attachments.DamagedCount, attachments.IsDiskFull
 	status.MissingAttachments, status.LostAttachments = attachments.MissingCount, attachments.LostCount
-	status.ErasureOverdue = run.Replica.IsErasureOverdue(time.Now()) || attachments.IsErasureOverdue
+	status.ErasureOverdue = run.Replica.IsErasureOverdue(time.Now()) || attachments.IsErasureOverdue || n.hasOverdueMembers.Load()
 	loss := run.Store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
 	status.IndexDamaged = run.Store.HasDamagedIndex()

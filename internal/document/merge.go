@@ -34,10 +34,6 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 	return true, nil
 }
 
-// ClearLastEdits prepares d for a version that only saves a merge. No writer has seen that version, so a writer's next patch
-// does not supersede it, and listCoveredWriters would take that writer for a clone.
-func (d *Document) ClearLastEdits() { d.lastEdits = nil }
-
 // listCoveredWriters returns the writers of the last edits of other live versions that d claims to have seen. A version that had really seen
 // one would have superseded it. So that writer was cloned with its memory, or the version is a duplicate, and no vector says which of its edits were replaced.
 func (d *Document) listCoveredWriters(lastEdits []Dot) (writers []uint64) {

@@ -33,7 +33,7 @@ func addStorageWarnings(health Health, status Status) Health {
 	}
 	if status.ErasureOverdue {
 		addWarning("values that are older than --retention-age are not erased yet",
-			"Let a relay confirm this device's writes, free disk space, or check the disk and the files in unreadable/.")
+			"Let a relay confirm this device's writes, free disk space, patch a key that the log names, or check the disk and the files in unreadable/.")
 	}
 	return health
 }

@@ -6,12 +6,10 @@
 
 **Cause.** Each patch stores the whole document, concurrent patches stay live, and an erasure removes only superseded versions.
 
-**Fix.** With a retention age, a node scans its keys sixteen times per age, and supersedes such versions by their merge. Whole conflicts stay. The merge is dated 1 ms after the winner, so it defeats no offline put. A tablet waits one pass for a relay. Equal merges of several nodes cause no further write.
+**Fix.** With a retention age, a node scans its keys sixteen times per age. It sets `erasure_overdue` and logs the key if such versions are older than the age. Any write of the key supersedes them.
 
-**Rejected.** Only reporting it would raise an alert for every concurrent patch.
+**Failed attempt (c92758e8).** Nodes wrote the merge themselves, dated 1 ms after the winner, since a report alone raises an alert for every concurrent patch that no write follows. [That was worse](saved-merge-is-a-concurrent-write.md), and is undone.
 
-**Cost.** A scan of the keys per pass, unless nothing has changed, and one write per such document, which watches, feeds and conditions see.
+**Cost.** A scan of the keys per pass, unless nothing has changed, and that alert. The member is erased only after somebody writes the key.
 
-**Still open.** A merge over 1 MiB cannot be written, and a read-only tablet depends on its relays. Both log a warning, and set no `erasure_overdue`.
-
-**Tests.** The case `merged_patch_keeps_removed_member`, `TestRetentionAgeSupersedesConcurrentPatchesByTheirMerge`.
+**Tests.** The case `merged_patch_keeps_removed_member`, `TestRetentionAgeReportsTheReplacedMembersOfConcurrentPatches`.

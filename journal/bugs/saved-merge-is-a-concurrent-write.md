@@ -14,10 +14,10 @@
 2. The tablet saved merges of versions that the relays had superseded.
 3. The relay cannot know of the delete. A slow clock dates that 1 ms after the winner, as the merge is.
 
-**Fix.** A saved merge names no last edit. A node saves merges only while it is current, and a tablet only with a route to a relay. The only relay also does without a peer, as for attachments.
+**First fix.** A saved merge names no last edit. A node saves merges only while it is current, and a tablet only with a route to a relay. The only relay also does without a peer, as for attachments.
 
-**Cost.** A relay that is not current, or a site without a relay, keeps replaced members until that ends. A clone's edit behind a saved merge looks replaced, as it does behind any other patch.
+**What remained.** The third symptom. A put or delete of several versions could be dated 2 ms after the winner, but the fourth release would not do so, and the conflict would remain. Removing that needs a version which ends with its inputs, and the store has none. An import also takes a merge that is saved after its ticket for the write of a slow clock, and keeps what it replaces as a conflict.
 
-**Still open.** The third symptom. A put or delete of several versions could be dated 2 ms after the winner, but the fourth release would not do so, and the conflict would remain. Removing that needs a version which ends with its inputs, and the store has none. The saved merges stay, since without them each concurrent patch keeps replaced members, and nothing reports it. An import also takes a merge that is saved after its ticket for the write of a slow clock, and keeps what it replaces as a conflict.
+**Fix.** Nodes write no merges, and report the replaced members instead. A deleted document that returns, or that stays whole as a conflict past the age, is worse than one member whose delay is reported.
 
-**Tests.** The cases `saved_merge_reports_corrected_edit` and `offline_merge_revives_purged_key`. The expected failures `saved_merge_conflicts_with_offline_delete`, `saved_merge_conflicts_with_import` and `saved_merge_defeats_delete_of_slow_clock`.
+**Tests.** The cases `offline_merge_revives_purged_key`, `saved_merge_conflicts_with_offline_delete`, `saved_merge_conflicts_with_import` and `saved_merge_defeats_delete_of_slow_clock`. The case of the first symptom awaited a saved merge, and is removed with them.

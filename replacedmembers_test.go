@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
-func TestRetentionAgeSupersedesConcurrentPatchesByTheirMerge(t *testing.T) {
+func TestRetentionAgeReportsTheReplacedMembersOfConcurrentPatches(t *testing.T) {
 	fleet := newTestFleet(t)
 	node := fleet.openReady("relay", identity.RoleRelay)
 	const firstMillis = 1000
@@ -21,9 +21,13 @@ func TestRetentionAgeSupersedesConcurrentPatchesByTheirMerge(t *testing.T) {
 
 	fleet.configure = func(options *dagkv.Options) { options.RetentionAge = time.Second }
 	node = fleet.openReady("relay", identity.RoleRelay)
-	waitUntil(t, "the merge is saved", func() bool { return len(listLiveVersions(t, node, "order")) == 2 })
+	waitUntil(t, "the erasure is overdue", func() bool { return node.Status().ErasureOverdue })
+	expectDocument(t, node, "order", `{"status":"done"}`, 3, 1)
+
+	_, err := node.Apply(t.Context(), []dagkv.Operation{{Key: "order", Patch: []byte(`{}`)}})
+	requireNoError(t, err)
 	expectDocument(t, node, "order", `{"status":"done"}`, 2, 1)
-	if actual := listLiveVersions(t, node, "order")[0].Time.UnixMilli(); actual != firstMillis+3 {
-		t.Errorf("the merge has the time %d, expected %d, which is 1 ms after the winner", actual, firstMillis+3)
-	}
+	// A peer must confirm the patch before the node erases what it supersedes.
+	fleet.openReady("tablet", identity.RoleTablet, node)
+	waitUntil(t, "the erasure is not overdue", func() bool { return !node.Status().ErasureOverdue })
 }
