@@ -11,6 +11,6 @@ Before that fix, the relay waited, and the same holder restored everything.
 
 **Other places.** The store cannot know of a first purge that is still to come. That remains, and needs a record of the lost versions that snapshots carry, which the fourth release could not read.
 
-**Cost.** With purges, a destroyed value again keeps an emptied relay from taking the state of the last tablet, until a holder returns or its key is overwritten.
+**Cost.** With purges, a destroyed value again keeps an emptied relay from taking the state of the last tablet, until a holder returns, or its key is overwritten and the tablet restarts. The overwrite alone did not end the stall within 90 s.
 
 **Tests.** `cases/damage/purge_spreads_loss_of_layer_values.py`; `cases/damage/first_purge_spreads_loss_of_layer_values.py` is expected to fail.
