@@ -119,7 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent test of datasets](testing-datasets.md)
 - [Auditing the promises](audit.md)
 - [Faults found by use and by reading](review.md)
-- [Changes to checkers and fault tests](test-changes.md), and those for [attachments](test-changes-attachments.md), [backups](test-changes-backups.md), [counts](test-changes-counts.md), [documents](test-changes-documents.md), [erasure](test-changes-erasure.md), [imports](test-changes-imports.md) and [the check before a wipe](test-changes-wipe-check.md)
+- [Changes to checkers and fault tests](test-changes.md), and those for [attachments](test-changes-attachments.md), [backups](test-changes-backups.md), [counts](test-changes-counts.md), [documents](test-changes-documents.md), [feeds](test-changes-feeds.md), [erasure](test-changes-erasure.md), [imports](test-changes-imports.md) and [the check before a wipe](test-changes-wipe-check.md)
 - [The limits in the documents](documented-limits.md)
 - [How catch-up is benchmarked](benchmark-method.md)
 - [The baseline](baseline.md)
