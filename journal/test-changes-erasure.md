@@ -13,6 +13,8 @@ A model reviewer, who wrote none of these changes, checked each one.
 ## Faults found
 
 - **A fast clock hides a replaced member.** `FindReplacedMembers` takes the age from a version's time, and not from the time of its merge. The case `fast_clock_hides_replaced_member` failed 4 of 4 runs, and passes with a correct clock, and on a build that wrote merges.
+- **The remedy ends the report before the erasure.** With an age of 80 s, whose bound is 700 s, the patch `{}` came 675 s after the removal of a member. At 725 s, both of two relays still had it in a file, without `erasure_overdue`.
+  A relay without that patch kept the report, and one with sequential patches had erased the member. It has no case, since a run takes 12 minutes.
 - **`until-current` restores an erased attachment.** The question about a second relay becomes an offer. A relay without an age marks a file only in its daily scan, so until then its offer has no age, and the other relay fetches the file.
   The case `until_current_restores_erased_attachment` failed 6 of 6 runs, and passes without the call, and on the build before tablets asked that question.
 
@@ -20,4 +22,4 @@ A model reviewer, who wrote none of these changes, checked each one.
 
 Eight `metered` tablets, each with 150 cached attachments, were connected to one of four relays. With two other relays paused, `until-current` ended in 8.4 s. With all three paused, it timed out, and it succeeded after their return. That was one run.
 
-The status of a dataset during its erasure was only read, and not run.
+A tablet moved between two datasets 118 times, while clients polled its status, its list of datasets and a key. Each answer was `ready` with blocks, the value, or the absence of the dataset.
