@@ -25,16 +25,18 @@ def find_files(node, pattern):
     return glob.glob(f"{node.data_directory}/**/{pattern}", recursive=True)
 
 
-relay, failures = start_relays(1, flags=["--snapshot-min-bytes", "1000000"])[0], []
+relay, failures = start_relays(1, flags=["--retention-bytes", str(32 << 20)])[0], []
 stolen = Node("stolen", autostart=False)
 run_cli("fleet", "revoke", CA_DIRECTORY, "--name", stolen.name, "--api", f"127.0.0.1:{relay.api_port}")
 for index, pattern in enumerate(["revocations.0", "snapshot/progress"]):
     link = Link(relay)
-    tablet = Node(f"tablet-{index}", peers=[link])
+    # Without layers, and behind a relay that has pruned, the download is always by key ranges.
+    tablet = Node(f"tablet-{index}", peers=[link], flags=["--snapshot-min-bytes", "-1"])
     wait_for_convergence([relay, tablet])
     if pattern.startswith("snapshot"):
         stop_node(tablet)
         write_overwrites(relay, 48 << 20, key_count=128)
+        wait_until(lambda: relay.get_status()["pruned_blocks"] > 10, 60, "set-up: the relay prunes")
         link.rate = 500_000
         tablet.start()
     wait_until(lambda: find_files(tablet, pattern), 30, f"set-up: the tablet saves {pattern}")
