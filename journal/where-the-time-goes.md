@@ -200,3 +200,8 @@ A tablet that was 12 hours away therefore left exactly at a cut, and took 7 laye
 
 - I sized the machines for tablets that take layers, at 1.5 s of CPU time for five minutes. The rehearsal showed that they took blocks, and I did not resize the run or change the mix.
 - I took a tablet's live cost for a constant 5% of a core. It doubles after an installation, which left a machine with 24 tablets almost nothing for catching up.
+
+## The next question
+
+Does the whole fleet finish within twice its limit once short absences take layers, and a start costs less? The tablets then need machines with at least 0.35 cores for each.
+The history is generated on one of those machines, and copied from there to the others.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/api"
@@ -179,14 +180,24 @@ func (im *historyImporter) checkSuperseded(content *block.Block) error {
 			if im.hashPrefixes[version.HashPrefix] {
 				continue
 			}
-			if positions, err := im.table.Store.FindVersionPositions(operation.Key, version); err != nil {
+			if isMerged, err := im.isVersionMerged(operation.Key, version); err != nil {
 				return err
-			} else if len(positions) == 0 {
+			} else if !isMerged {
 				return fmt.Errorf("%w: it supersedes version %s of key %.64q, which is not among its ancestors", api.ErrInvalid, version, operation.Key)
 			}
 		}
 	}
 	return nil
+}
+
+// isVersionMerged tries the live versions of key first: recent keys share index blocks, while positions are spread by their hashes.
+func (im *historyImporter) isVersionMerged(key []byte, version block.Version) (bool, error) {
+	live, err := im.table.Store.FindVersions(key)
+	if isLive := slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Version == version }); isLive || err != nil {
+		return isLive, err
+	}
+	positions, err := im.table.Store.FindVersionPositions(key, version)
+	return len(positions) > 0, err
 }
 
 // findStored returns the dot of a block that is in builder, staged or merged.
