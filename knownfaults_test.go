@@ -57,11 +57,11 @@ func TestKnownFaultNewAuthorityRevivesARelayWhoseRevocationWasMissed(t *testing.
 	knownfault.ExpectFailure(t, status.State == dagkv.StateReady, "a wiped tablet waits for a relay that the previous CA has revoked")
 }
 
-func TestKnownFaultPrunedPositionNeedsAPeer(t *testing.T) {
+func TestKnownFaultPositionOfAForgottenVersionNeedsAPeer(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	written := putValue(t, relay, "order", "open")
+	written := putValue(t, relay, "key/00000", "open")
 	overwriteKeys(t, relay, 1, 100, 5000)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete {
@@ -75,5 +75,5 @@ func TestKnownFaultPrunedPositionNeedsAPeer(t *testing.T) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		requireNoError(t, err)
 	}
-	knownfault.ExpectFailure(t, err == nil, "an offline tablet does not recognize the position of a write that a snapshot has merged")
+	knownfault.ExpectFailure(t, err == nil, "an offline tablet does not recognize the position of a write that over 16 later ones have replaced")
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // WaitForPosition returns once the write at position is merged on this replica, so that
-// later reads reflect it. A replica that has pruned another device's block may need a peer that stores it.
+// later reads reflect it. A replica that does not store another device's block may need a peer that does, once that write is overwritten.
 func (n *Node) WaitForPosition(ctx context.Context, position Position) error {
 	ref, err := api.ParsePosition(position)
 	if err != nil {
@@ -31,7 +31,7 @@ func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 }
 
 // WaitForWrite takes a Position or a BlockID, like the after parameter of the HTTP API. key
-// is the key that will be read, or empty. A block that wrote one of its live versions needs no peer.
+// is the key that will be read, or empty. A block that wrote one of its versions is found faster.
 func (n *Node) WaitForWrite(ctx context.Context, positionOrBlock, key string) error {
 	ref, err := api.ParseWriteRef(positionOrBlock)
 	if err != nil {

@@ -3,10 +3,12 @@ package dagkv_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -27,6 +29,7 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 	own := putValue(t, tablet, "own", "1")
 	requireNoError(t, errors.Join(tablet.WaitForRelay(newTestContext(t), own.Block), tablet.Close()))
 	superseded, live := putValue(t, relay, "other", "1"), putValue(t, relay, "other", "2")
+	forgotten := putValue(t, relay, "key/00000", "1")
 	overwriteKeys(t, relay, 1, 100, 5000)
 	tablet = fleet.open("tablet", identity.RoleTablet, relay)
 	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete {
@@ -40,8 +43,14 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 	for _, written := range []dagkv.WriteResult{superseded, live} {
 		requireNoError(t, tablet.WaitForWrite(newTestContext(t), string(written.Position), "other"))
 	}
-	// Without the key only a count covers the block, as it would cover one of a clone.
-	requireTimeout(t, func(ctx context.Context) error { return tablet.WaitForPosition(ctx, live.Position) })
+	for _, written := range []dagkv.WriteResult{superseded, live} {
+		requireNoError(t, tablet.WaitForPosition(newTestContext(t), written.Position))
+		// A count covers this block of a clone, and no version has its hash.
+		cloned, err := api.ParsePosition(written.Position)
+		requireNoError(t, err)
+		cloned.ID[0]++
+		requireTimeout(t, func(ctx context.Context) error { return tablet.WaitForPosition(ctx, api.FormatPosition(cloned)) })
+	}
 	requireNoError(t, tablet.WaitForBlock(newTestContext(t), own.Block))
 	requireNoError(t, tablet.WaitForRelay(newTestContext(t), own.Block))
 	requireNoError(t, tablet.WaitForWrite(newTestContext(t), string(live.Block), "other"))
@@ -52,9 +61,32 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 
 	// A peer identifies any other block, and the tablet remembers that.
 	tablet = fleet.open("tablet", identity.RoleTablet, relay)
-	requireNoError(t, tablet.WaitForPosition(newTestContext(t), live.Position))
+	requireNoError(t, tablet.WaitForPosition(newTestContext(t), forgotten.Position))
 	requireNoError(t, errors.Join(tablet.WaitForBlock(newTestContext(t), superseded.Block), tablet.Close()))
 	requireNoError(t, fleet.open("tablet", identity.RoleTablet).WaitForBlock(newTestContext(t), superseded.Block))
+}
+
+// The key of the write sorts after more keys than one step of the search visits.
+func TestPrunedPositionNeedsNoPeer(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	written := putValue(t, relay, "order", "open")
+	for batchIndex := range 10 {
+		var operations []dagkv.Operation
+		for i := range 1000 {
+			operations = append(operations, dagkv.Operation{Key: fmt.Sprintf("a/%d/%d", batchIndex, i), Value: []byte("1")})
+		}
+		_, err := relay.Apply(newTestContext(t), operations)
+		requireNoError(t, err)
+	}
+	overwriteKeys(t, relay, 1, 100, 50_000)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete {
+		t.Fatal("the tablet took no snapshot")
+	}
+	requireNoError(t, errors.Join(relay.Close(), tablet.Close()))
+	requireNoError(t, fleet.open("tablet", identity.RoleTablet).WaitForPosition(newTestContext(t), written.Position))
 }
 
 func TestPrunedWriteWaitsForARelayOnlyIfUnconfirmed(t *testing.T) {

@@ -34,7 +34,8 @@ type Run struct {
 	// RelayedDot is the newest own block that a relay behind other tablets has reported as saved, or nil.
 	RelayedDot atomic.Pointer[block.Dot]
 
-	purgeIndex purgeIndex
+	purgeIndex    purgeIndex
+	writeSearches writeSearches
 }
 
 // DeriveContext returns a context that also ends with the run.

@@ -55,8 +55,8 @@ func (g *Gate) WaitForMerge(ctx context.Context, ref block.Ref, key string) erro
 	return g.waitForBlock(ctx, ref, key, true)
 }
 
-// WaitForWrite returns once reads reflect the block ref. key, unless it is empty, may prove that by one of its versions.
-// A count alone may be that of a clone, so a block that only a count covers needs such a version, or a peer that identifies it.
+// WaitForWrite returns once reads reflect the block ref. A count alone may be that of a clone, so a block that only a count covers
+// needs one of its versions, or a peer that identifies it. key, unless it is empty, is searched for such a version before all other keys.
 func (g *Gate) WaitForWrite(ctx context.Context, ref block.Ref, key string) error {
 	return g.waitForBlock(ctx, ref, key, false)
 }
@@ -65,7 +65,9 @@ func (g *Gate) waitForBlock(ctx context.Context, ref block.Ref, key string, acce
 	return g.WaitAcrossRuns(ctx, func(run *Run) error {
 		cancel, awaited := run.Replica.AwaitBlock(ref, nil), ref
 		defer func() { cancel() }()
-		return g.WaitForView(ctx, run, func(view *store.View) (bool, error) {
+		var isSearching bool
+		isReached := func(view *store.View) (bool, error) {
+			isSearching = false
 			if isMerged, err := g.Store.IsMergedByHash(ref); isMerged || err != nil || len(view.Holes) == 0 {
 				return isMerged, err
 			}
@@ -75,16 +77,31 @@ func (g *Gate) waitForBlock(ctx context.Context, ref block.Ref, key string, acce
 			if isCounted, err := g.Store.IsMerged(ref); !isCounted || acceptsCount || err != nil {
 				return isCounted, err
 			}
+			if api.ValidateKey(key) == nil {
+				if isNamed, err := g.Store.HasRecentNameOf([]byte(key), ref.ID); isNamed || err != nil {
+					return isNamed, err
+				}
+			}
+			search, err := run.writeSearches.advanceSearch(g.Store, view, ref)
+			if search.IsFound || err != nil {
+				return err == nil, err
+			}
 			if !awaited.Dot.IsLegacy() {
 				cancel()
 				awaited = block.Ref{ID: ref.ID}
 				cancel = run.Replica.AwaitBlock(awaited, nil)
 			}
-			if api.ValidateKey(key) != nil {
-				return false, nil //nolint:nilerr // Such a key has no name, and its read reports why.
+			isSearching = !search.IsDone
+			return isSearching, nil // The next step needs no new view.
+		}
+		for {
+			if err := g.WaitForView(ctx, run, isReached); err != nil || !isSearching {
+				return err
 			}
-			return g.Store.HasRecentNameOf([]byte(key), ref.ID)
-		})
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+		}
 	})
 }
 

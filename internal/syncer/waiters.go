@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 )
@@ -22,6 +23,9 @@ func (r *Replica) AwaitBlock(ref block.Ref, onRelayed func()) (cancel func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.waiters = append(r.waiters, waiter)
+	if ref.Dot.IsLegacy() && onRelayed == nil {
+		r.gaps.nextCheck = time.Time{}
+	}
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
