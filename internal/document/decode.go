@@ -22,7 +22,7 @@ type stampDecoder struct {
 	nodeCount int
 }
 
-var stampFieldNames = [...]string{"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", revertStampName}
+var stampFieldNames = [...]string{"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", "recent", revertStampName}
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
 func (d *Document) parseStamps(stamps []byte) (isValid bool) {
@@ -53,6 +53,7 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 	d.origin, d.revertStamp = s.readOrigin(getField("base")), s.readRevertStamp(getField(revertStampName))
 	s.readUndoneOrigins(getField("undone"))
 	s.readWriters(getField("writers"), getField("last"))
+	s.visitElements(getField("recent"), s.readRecentTimes)
 	var root entry
 	if getField("root") != nil {
 		root = s.readDot(s.readTuple(getField("root")))

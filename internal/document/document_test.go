@@ -184,17 +184,6 @@ func TestEditsOfAClonedWriterAreReported(t *testing.T) {
 	expectDocument(t, mergeValues(t, second, first), `{"n":9,"a":2,"b":1,"c":1}`, "/a=1 /n+5")
 }
 
-// This is a limit of docs/guarantees.md: the clone's version is byte for byte that of a writer that has replaced its own edit.
-func TestEditOfAClonedWriterLooksReplacedBehindAnotherPatch(t *testing.T) {
-	base := patchValues(t, Dot{1, 100}, makePatch(`{"a":0}`), `{}`)
-	first := patchValues(t, Dot{2, 250}, makePatch(`{"b":1}`), patchValues(t, Dot{1, 200}, makePatch(`{"a":1}`), base))
-	cloned := patchValues(t, Dot{1, 300}, makePatch(`{"a":2}`), base)
-	if sequential := patchValues(t, Dot{1, 300}, makePatch(`{"a":2}`), patchValues(t, Dot{1, 200}, makePatch(`{"a":1}`), base)); cloned != sequential {
-		t.Fatalf("the clone has written %s, which a merge could tell from %s", cloned, sequential)
-	}
-	expectDocument(t, mergeValues(t, cloned, first), `{"a":2,"b":1}`, "")
-}
-
 // BenchmarkMergeOfACounter reads a counter to which each of 1,000 offline devices has added.
 func BenchmarkMergeOfACounter(b *testing.B) {
 	add := PatchOptions{Add: map[string]int64{"/n": 1}}

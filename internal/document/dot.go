@@ -64,6 +64,8 @@ type versionVector struct {
 	dots []Dot
 	// indexes exists once there are more than maxUnindexedMembers writers.
 	indexes map[uint64]int
+	// recentTimes has the results of listRecentTimes that have several times. Its slices are never modified.
+	recentTimes map[uint64][]uint64
 }
 
 // findWriter returns -1 if v lacks writer.
@@ -77,7 +79,12 @@ func (v *versionVector) findWriter(writer uint64) int {
 	return -1
 }
 
-func (v *versionVector) addDot(dot Dot) {
+// addDot covers all edits of the writer up to dot.
+func (v *versionVector) addDot(dot Dot) { v.addRecentEdits(dot, nil) }
+
+// addRecentEdits is addDot with the argument times of joinRecentTimes.
+func (v *versionVector) addRecentEdits(dot Dot, times []uint64) {
+	v.joinRecentTimes(dot, times)
 	if index := v.findWriter(dot.writer); index >= 0 {
 		v.dots[index].time = max(v.dots[index].time, dot.time)
 		return
@@ -103,10 +110,15 @@ func (v *versionVector) findLatest() int {
 
 // recordEdit makes dot the last edit of d.
 func (d *Document) recordEdit(dot Dot) error {
-	if d.vector.findWriter(dot.writer) < 0 && len(d.vector.dots) >= MaxWriters {
+	index := d.vector.findWriter(dot.writer)
+	if index < 0 && len(d.vector.dots) >= MaxWriters {
 		return fmt.Errorf("%w: it has %d writers, limit %d", ErrTooLarge, len(d.vector.dots), MaxWriters)
 	}
-	d.vector.addDot(dot)
+	var times []uint64
+	if index >= 0 && d.vector.dots[index].time < dot.time {
+		times = []uint64{0, dot.time} // The first time is below those of the vector, so the join adds only that of dot.
+	}
+	d.vector.addRecentEdits(dot, times)
 	d.lastEdits = append(d.lastEdits[:0], dot)
 	return nil
 }

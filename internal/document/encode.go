@@ -34,6 +34,7 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	e.appendText(`"base":`).appendOrigin(d.origin).appendUndoneOrigins(d.undoneOrigins)
 	e.appendLegacyStamps(&d.members)
 	e.appendWriters(d.lastEdits)
+	e.appendRecentTimes()
 	root := findRootStamp(&d.members)
 	if compareStamps(&root, &entry{}) != 0 {
 		e.appendText(`,"root":`).appendDot(root.dot, root.rank).appendText("]")

@@ -25,7 +25,7 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 		d.mergeMember(&other, d.members.ensureCopy(member), member, forkedWriters)
 	}
 	for _, dot := range other.vector.dots {
-		d.vector.addDot(dot)
+		d.vector.addRecentEdits(dot, other.vector.recentTimes[dot.writer])
 	}
 	d.lastEdits, d.isResolved, d.revertStamp = append(d.lastEdits, other.lastEdits...), false, nil
 	if countBytes(&d.members) > MaxMergedBytes {
@@ -89,12 +89,17 @@ func (s *mergeSide) keepsEntry(e *entry, other *mergeSide) bool {
 		return true
 	}
 	e.isOverridden = true
-	return slices.Contains(s.forkedWriters, e.dot.writer)
+	return other.mayHaveMissed(e.dot)
+}
+
+// mayHaveMissed reports whether s may cover dot only by an edit of a clone of its writer.
+func (s *mergeSide) mayHaveMissed(dot Dot) bool {
+	return slices.Contains(s.forkedWriters, dot.writer) || s.context.vector.hasSkippedDot(dot)
 }
 
 // isReplacedWhole reports whether the merge drops all entries of n, a node of s, which has no dot in common with the node of other.
 func (s *mergeSide) isReplacedWhole(n *node, other *mergeSide) bool {
-	return n.isEmpty() || other.hasReplaced(n.dot) && !slices.Contains(s.forkedWriters, n.dot.writer)
+	return n.isEmpty() || other.hasReplaced(n.dot) && !other.mayHaveMissed(n.dot)
 }
 
 type memberMerger struct{ target, source mergeSide }

@@ -13,6 +13,6 @@
 **Cost.** About 27 B per patch that follows a pause, up to 1.7 kB per document, and a new writer on the wire, which was measured earlier at 29.4 B per value against 23.3 B.
 In layers, the patched orders of `TestSizesOfShapes` now take 188 B whole and 20.1 B as edits. Its limits, about 5% above the sizes, were 174 and 15.5 B, and are raised to match.
 
-**Still open.** Both copies patch within 30 s of the last patch before the clone, or the document has 64 writers. `TestEditOfAClonedWriterLooksReplacedBehindAnotherPatch` has the two executions with equal bytes.
+**Still open.** Both copies patch within 30 s of the last patch before the clone, or the document has 64 writers. [The times of recent edits](clone-hides-edit-behind-another-patch.md) later closed most of that.
 
 **Tests.** `TestClonesOfAnIdleWriterKeepBothEditsBehindAnotherPatch`, `TestIdleWritersAreBounded`. No real process was cloned.
