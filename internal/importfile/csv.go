@@ -67,6 +67,7 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 	limiter := &recordLimiter{input: buffered}
 	reader := header.newReader(limiter)
 	var object []byte
+	isAfterNumberedKey := false
 	keyValues := make([]string, len(t.names))
 	for line, totalLine := 0, 0; ; limiter.startRecord() {
 		cells, err := reader.Read()
@@ -83,7 +84,7 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 		if line, _ = reader.FieldPos(0); line <= header.line || isBlankRow(cells) || slices.EqualFunc(cells, header.names, isColumnName) {
 			continue
 		}
-		if header.isOtherHeader(cells) {
+		if header.isOtherHeader(cells, isAfterNumberedKey) {
 			return fmt.Errorf("line %d looks like the header of another file, whose columns differ from those of line %d; import each file by itself", line, header.line)
 		}
 		if totalLine = 0; slices.ContainsFunc(header.keyIndexes, func(index int) bool { return totalPattern.MatchString(cells[index]) }) {
@@ -94,6 +95,7 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 			for i, index := range header.keyIndexes {
 				keyValues[i] = cells[index]
 			}
+			isAfterNumberedKey = slices.ContainsFunc(keyValues, hasDigit)
 			next.operation = dagkv.Operation{Value: object}
 			next.operation.Key, err = t.buildKey(keyValues)
 		}
@@ -247,8 +249,9 @@ func (h csvHeader) isBetterThan(other csvHeader) bool {
 }
 
 // isOtherHeader reports whether cells has the names of the key's columns in their places, or has those and most other names in any order
-// and letter case, or has them after the byte order mark of a concatenated file.
-func (h csvHeader) isOtherHeader(cells []string) bool {
+// and letter case, or has them after the byte order mark of a concatenated file. Without further evidence, a row that has only
+// those names is a header if they are exact and no cell starts with a digit, or if its key has no digit and isAfterNumberedKey.
+func (h csvHeader) isOtherHeader(cells []string, isAfterNumberedKey bool) bool {
 	if !slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index >= len(cells) || !isColumnName(cells[index], h.names[index]) }) {
 		return true
 	}
@@ -264,8 +267,20 @@ func (h csvHeader) isOtherHeader(cells []string) bool {
 			nameCount++
 		}
 	}
-	return nameCount > 1 && 2*nameCount > len(h.names) || strings.HasPrefix(cells[0], "\ufeff")
+	if nameCount > 1 && 2*nameCount > len(h.names) || strings.HasPrefix(cells[0], "\ufeff") {
+		return true
+	}
+	if slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index < len(cells) && hasDigit(cells[index]) }) {
+		return false
+	}
+	lacksExactName := func(index int) bool {
+		return !slices.ContainsFunc(cells, func(cell string) bool { return isColumnName(cell, h.names[index]) })
+	}
+	startsWithDigit := func(cell string) bool { return cell != "" && hasDigit(cell[:1]) }
+	return isAfterNumberedKey || !slices.ContainsFunc(h.keyIndexes, lacksExactName) && !slices.ContainsFunc(cells, startsWithDigit)
 }
+
+func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
 func trimColumnName(cell string) string { return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) }
 

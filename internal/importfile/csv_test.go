@@ -49,6 +49,8 @@ func TestCSVKeepsTheTextOfCells(t *testing.T) {
 	checkOperations(t, csvOptions, "id,\"a, b\"\n1, 2\n", `o/1={"id":"1","a, b":" 2"}`)
 	checkOperations(t, csvOptions, "id, \"a,\nb\", c\n1, 2, 3\n", `o/1={"id":"1","a,\nb":"2","c":"3"}`)
 	checkOperations(t, csvOptions, "id,name\nID,Idaho\n", `o/ID={"id":"ID","name":"Idaho"}`)
+	checkOperations(t, csvOptions, "id,field\n1,ID\nA2,id\n", `o/1={"id":"1","field":"ID"}`, `o/A2={"id":"A2","field":"id"}`)
+	checkOperations(t, csvOptions, "id,state\nana,AL\nben,ID\n", `o/ana={"id":"ana","state":"AL"}`, `o/ben={"id":"ben","state":"ID"}`)
 	checkOperations(t, Options{Format: FormatCSV, KeyTemplate: "{site name}/{id}.json"}, "id,site name\n1,north\n", `north/1.json={"id":"1","site name":"north"}`)
 }
 
@@ -61,33 +63,36 @@ func TestConvertedLinesHaveTheNumbersOfTheRows(t *testing.T) {
 
 func TestCSVErrorsNameTheCause(t *testing.T) {
 	checkRefusals(t, csvOptions, map[string]string{
-		"":                               "no header",
-		"No;site\n1;a":                   `line 1: --key needs the columns ["id"], and the header has ["No" "site"]`,
-		"ID,Id\n1,2":                     "--key needs the columns",
-		"id,hours\n1,2\nTotal,2\n\n":     "line 3: the last row looks like a row of totals",
-		"Orders, May\n\nid;site\n1;a":    "line 1 is not the header, which seems to be line 3",
-		"id,site,site\n1,a,b":            `columns 2 and 3 are both named "site"`,
-		",id\n0,1":                       `line 2: column 1 has the cell "0", but no name`,
-		"id,site\n1,a\n1,b":              `line 3: line 2 has the same key "o/1"`,
-		"id,site\n1,a\n,b":               `line 3: "id" is empty`,
-		"id,site\n1 ,a":                  "white space",
-		"id,site,note\n1,North, east,\n": "line 2: the row has 4 cells, and the header has 3",
-		"id,site\n1,a\n2":                "line 3: the row has 1 cells",
-		"id,site\n1,\xc5re":              `line 2: column "site": the text is not UTF-8`,
-		"id,s\xe5\n1,a":                  "line 1: the text is not UTF-8",
-		"id,site\n1,\"a\n2,b\n":          "line 2: extraneous or missing",
-		"id,site\n1,12\" pipe":           "line 2: bare",
-		"id,a,b\n1,x,y\nid,b,a\n2,y,x":   "line 3 looks like the header of another file",
-		"id,a,b\n1,x,y\nA,ID,c\n2,y,x":   "line 3 looks like the header of another file",
-		"id,a,b\n1,x,y\nid,c,d\n2,y,x":   "line 3 looks like the header of another file",
-		"id,a,b\n1,x,y\n\ufeffc,id,d":    "line 3 looks like the header of another file",
-		"hours,id\n2,1\n2,Total":         "line 3: the last row looks like a row of totals",
-		"id,site\r1,a\r2,b\r\n":          "mixes line breaks",
-		"id,_dagkv\n1,a":                 "is reserved",
-		"PK\x03\x04\x14\x00":             "spreadsheet",
-		`[{"id":1,"site":"a"}]`:          "--format json",
-		encodeUTF16("id,site\n1,a\n", unicode.IgnoreBOM):               "UTF-16",
-		"id,site\n1," + strings.Repeat("x", 2<<20):                     "line 2: input is too large",
+		"":                                               "no header",
+		"No;site\n1;a":                                   `line 1: --key needs the columns ["id"], and the header has ["No" "site"]`,
+		"ID,Id\n1,2":                                     "--key needs the columns",
+		"id,hours\n1,2\nTotal,2\n\n":                     "line 3: the last row looks like a row of totals",
+		"Orders, May\n\nid;site\n1;a":                    "line 1 is not the header, which seems to be line 3",
+		"id,site,site\n1,a,b":                            `columns 2 and 3 are both named "site"`,
+		",id\n0,1":                                       `line 2: column 1 has the cell "0", but no name`,
+		"id,site\n1,a\n1,b":                              `line 3: line 2 has the same key "o/1"`,
+		"id,site\n1,a\n,b":                               `line 3: "id" is empty`,
+		"id,site\n1 ,a":                                  "white space",
+		"id,site,note\n1,North, east,\n":                 "line 2: the row has 4 cells, and the header has 3",
+		"id,site\n1,a\n2":                                "line 3: the row has 1 cells",
+		"id,site\n1,\xc5re":                              `line 2: column "site": the text is not UTF-8`,
+		"id,s\xe5\n1,a":                                  "line 1: the text is not UTF-8",
+		"id,site\n1,\"a\n2,b\n":                          "line 2: extraneous or missing",
+		"id,site\n1,12\" pipe":                           "line 2: bare",
+		"id,a,b\n1,x,y\nid,b,a\n2,y,x":                   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\nA,ID,c\n2,y,x":                   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\nid,c,d\n2,y,x":                   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\n\ufeffc,id,d":                    "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\nc,id,d\ny,2,x":                   "line 3 looks like the header of another file",
+		"id,a,b\n1,x,y\nID,c,d\n2,y,x":                   "line 3 looks like the header of another file",
+		"id,a,b\nk,x,y\nc,id,d\ny,l,x":                   "line 3 looks like the header of another file",
+		"hours,id\n2,1\n2,Total":                         "line 3: the last row looks like a row of totals",
+		"id,site\r1,a\r2,b\r\n":                          "mixes line breaks",
+		"id,_dagkv\n1,a":                                 "is reserved",
+		"PK\x03\x04\x14\x00":                             "spreadsheet",
+		`[{"id":1,"site":"a"}]`:                          "--format json",
+		encodeUTF16("id,site\n1,a\n", unicode.IgnoreBOM): "UTF-16",
+		"id,site\n1," + strings.Repeat("x", 2<<20):       "line 2: input is too large",
 		"id,site\n1,\"" + strings.Repeat("x\n", protocol.MaxLineBytes): "lacks a closing quote",
 	})
 }

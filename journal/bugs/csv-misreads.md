@@ -8,7 +8,7 @@
 
 **Fix.** CR CR LF is one line end. A row is a header if its key is the name of its column, or if it has that name after a byte order mark. A total is looked for in the key's cells. The padding follows from the positions of the cells.
 
-**Other places.** A later header that shares only the key's name, in another column or letter case and without a byte order mark, still reads as a row: `ID,Idaho` is one.
+**Other places.** A later header that shares only the key's name, in another column or letter case and without a byte order mark, has [its own fix](csv-reordered-header-is-a-row.md).
 
 **Cost.** A row whose key equals the name of its column is refused.
 
