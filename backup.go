@@ -32,6 +32,7 @@ import (
 //
 // It has the statements, and on the Node that Open has returned all datasets, each consistent by itself. On another Node it has
 // that dataset, under its name. It fails with ErrNotReady while one of those datasets is joining or recovering.
+// The backup of all datasets omits one without a block that ForceReady has given up, and logs a warning.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	nodes, err := n.listCoveredNodes()
 	if err != nil {
@@ -48,7 +49,15 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 			}
 		}
 	}()
+	included := slices.DeleteFunc(slices.Clone(nodes), (*Node).isOmittedFromBackups)
+	if len(included) == 0 {
+		included = nodes
+	}
 	for _, node := range nodes {
+		if !slices.Contains(included, node) {
+			n.logger.Warn("the backup omits a dataset that has no block, and that force-ready has given up", "omitted_dataset", node.name)
+			continue
+		}
 		switch backup, err := node.startBackup(ctx); {
 		case err != nil && len(nodes) > 1:
 			return fmt.Errorf("dataset %q: %w", node.name, err)
@@ -65,6 +74,11 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	return first.WriteArchive(cancellableWriter{ctx, n.gate.Closing, output}, others...)
+}
+
+func (n *Node) isOmittedFromBackups() bool {
+	run := n.gate.GetRun()
+	return n.givenUpRun.Load() == run && run.Store.View().End == 0
 }
 
 // attachRecords adds the revocations and the statements. A fleet that is restored as a whole has no peer left to learn them from.

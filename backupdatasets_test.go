@@ -48,6 +48,26 @@ func TestBackupOfOneDatasetRestoresUnderItsName(t *testing.T) {
 	requireErrorIs(t, relay.Backup(t.Context(), io.Discard), dagkv.ErrNotReady)
 }
 
+func TestBackupOmitsOnlyADatasetThatIsGivenUp(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	north := fleet.createDataset("north", relay)
+	putValue(t, north, "orders/1", "open")
+	for range 2 {
+		archive := takeBackup(t, north)
+		requireNoError(t, relay.Close())
+		fleet.replaceWithBackup("relay", archive)
+		relay = fleet.openForced("relay", identity.RoleRelay)
+		waitForKey(t, waitForDataset(t, relay, "north"), "orders/1")
+		requireErrorIs(t, relay.ForceReady(), dagkv.ErrNotReady)
+		requireErrorIs(t, relay.Backup(t.Context(), io.Discard), dagkv.ErrNotReady)
+		if err := relay.ForceDatasetsReady(dagkv.DefaultDataset); !errors.Is(err, dagkv.ErrNotReady) || !strings.Contains(err.Error(), "backups omit it") {
+			t.Fatalf("ForceDatasetsReady = %v, expected ErrNotReady with its effect on backups", err)
+		}
+		north = relay // The second round restores the backup of all datasets.
+	}
+}
+
 // Release 2bb644c has archived a single dataset at the root, and without statements.
 func TestAnotherDatasetIsNotServedAsTheDefault(t *testing.T) {
 	fleet := newDatasetFleet(t)

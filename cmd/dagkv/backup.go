@@ -26,9 +26,13 @@ func newBackupCommand() *cobra.Command {
 		}
 		var prunedCount uint64
 		var omittedCount int
+		var emptyDatasets []string
 		for i := range node.Datasets {
 			if slices.Contains([]string{"", dagkv.DefaultDataset, node.Datasets[i].Name}, session.dataset) {
 				prunedCount += node.Datasets[i].Status.PrunedBlocks
+				if node.Datasets[i].Status.Dataset == "" {
+					emptyDatasets = append(emptyDatasets, node.Datasets[i].Name)
+				}
 			} else {
 				omittedCount++
 			}
@@ -39,8 +43,12 @@ func newBackupCommand() *cobra.Command {
 		if prunedCount > 0 {
 			printWarning("the history in this backup lacks %d pruned blocks", prunedCount)
 		}
-		return saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
+		err = saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
 			return session.Backup(ctx, output, buildOptions()...)
 		})
+		if err == nil && len(emptyDatasets) > 0 {
+			printWarning("this backup omits the datasets %q, of which the node has no block; keep an earlier backup that has them", emptyDatasets)
+		}
+		return err
 	})
 }
