@@ -224,3 +224,23 @@ func TestImportSkipsDeletesAfterASkippedValue(t *testing.T) {
 		requireLiveValues(t, node, key, "open")
 	}
 }
+
+func TestSkippedRowDefeatsAnOlderTicketOfAnotherNode(t *testing.T) {
+	relay, tablet := openEditingNodes(t, `{"price":10}`)
+	putValue(t, tablet, "other", "1")
+	putContext, importContext := newTicketContext(t, tablet, false), newTicketContext(t, tablet, true)
+	before := relay.Status().MergedBlocks
+	requireNoError(t, importRows(newTicketContext(t, relay, true), relay, makePutRow("order", `{"price":10}`), makePutRow("order", `{"price":10}`)))
+	if blockCount := relay.Status().MergedBlocks - before; blockCount != 1 {
+		t.Errorf("the import has written %d blocks, expected 1", blockCount)
+	}
+	copyHistory(t, relay, tablet)
+	if _, err := tablet.Put(putContext, "order", []byte("999")); !errors.Is(err, dagkv.ErrStaleTicket) {
+		t.Errorf("the older put returned %v, expected ErrStaleTicket", err)
+	}
+	requireLiveValues(t, tablet, "order", `{"price":10}`)
+	// A concurrent import cannot be repeated by its client, so it continues.
+	requireNoError(t, importRows(importContext, tablet, makePutRow("other", "2")))
+	_, err := tablet.Put(newTicketContext(t, tablet, false), "order", []byte("11"))
+	requireNoError(t, err)
+}

@@ -61,7 +61,17 @@ func (t *Table) Import(
 	im.commit(ctx, len(im.rows))
 	im.wait()
 	// A failed commit concerns an earlier operation than a failure of the input.
-	return im.saved, cmp.Or(im.failure, err)
+	return im.saved, cmp.Or(im.failure, err, im.replicateConfirmations(ctx))
+}
+
+// replicateConfirmations writes a join block if a row was unchanged, so that older requests for other nodes cannot overwrite that either.
+// A call in the process of a dataset's only relay writes none.
+func (im *importer) replicateConfirmations(ctx context.Context) error {
+	if !im.hasUnchangedRow || im.raceGuard == nil && !im.table.GetRun().Replica.HasOtherRelay() {
+		return nil
+	}
+	write := &store.Write{IsJoin: true, Now: time.Now()}
+	return im.table.UseData(ctx, func() error { return im.table.WriteToStore(ctx, nil, []*store.Write{write}) })
 }
 
 // importer reads the next group of rows while the previous one commits.
@@ -88,6 +98,8 @@ type importer struct {
 	firstPatchPosition uint64
 	// hasSkippedValue says that a reported row was a put or a patch.
 	hasSkippedValue bool
+	// hasUnchangedRow says that a row needed no write.
+	hasUnchangedRow bool
 }
 
 func (im *importer) add(ctx context.Context, operation api.Operation) error {

@@ -137,6 +137,7 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 			} else if p.failure = err; err != nil {
 				break
 			} else if isSkipped {
+				im.hasUnchangedRow = true
 				continue
 			}
 			if p.isPatched[row.Key] = isPatch(row); isPatch(row) {

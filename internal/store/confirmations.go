@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 	"time"
+
+	"github.com/norvane/dagkv/internal/block"
 )
 
 // Confirmation is a request's statement that some keys are to have the values that it reads next. It writes no version,
@@ -27,6 +29,9 @@ type confirmationSet struct {
 	generations [2]confirmationGeneration
 	// evicted stands for the confirmations of the dropped generations, and so counts for every key.
 	evicted *Confirmation
+	// foreign stands for the last join block of another node, which ends an import that has skipped rows there. It counts for every key,
+	// and has no time, so that it refuses no request with a grace period.
+	foreign *Confirmation
 }
 
 type confirmationGeneration struct {
@@ -34,7 +39,7 @@ type confirmationGeneration struct {
 	latest    *Confirmation
 }
 
-// CountConfirmations returns the number of calls of ConfirmKeys.
+// CountConfirmations returns the number of calls of ConfirmKeys, and of merged packs with a join block of another node.
 func (s *Store) CountConfirmations() uint64 { return s.writes.confirmations.count.Load() }
 
 // ConfirmKeys records confirmation for keys, and returns once reads show every write that was not checked against it.
@@ -51,10 +56,25 @@ func (s *Store) ConfirmKeys(confirmation Confirmation, keys []string, maxKeyCoun
 	return err
 }
 
-func (c *confirmationSet) addKeys(confirmation *Confirmation, keys []string, maxKeyCount int) {
+func (c *confirmationSet) assignNumber(confirmation *Confirmation) {
 	if confirmation.number = c.count.Add(1); confirmation.number == 1 {
 		c.seed = maphash.MakeSeed()
 	}
+}
+
+// addForeignBlocks takes merged blocks that this node has not written.
+func (c *confirmationSet) addForeignBlocks(blocks []block.Block) {
+	for i := range blocks {
+		if blocks[i].IsJoin() {
+			c.foreign = new(Confirmation)
+			c.assignNumber(c.foreign)
+			return
+		}
+	}
+}
+
+func (c *confirmationSet) addKeys(confirmation *Confirmation, keys []string, maxKeyCount int) {
+	c.assignNumber(confirmation)
 	current := &c.generations[0]
 	if current.byKeyHash == nil || len(current.byKeyHash) >= maxKeyCount {
 		c.evicted = selectLater(c.evicted, c.generations[1].latest)
@@ -84,7 +104,7 @@ func (c *confirmationSet) checkKey(key []byte, guard *RaceGuard) error {
 	if guard.isOvertakenBy(c.generations[0].byKeyHash[hash]) || guard.isOvertakenBy(c.generations[1].byKeyHash[hash]) {
 		return fmt.Errorf("%w: a newer import has a line for key %.64q", ErrNewerVersion, key)
 	}
-	if guard.isOvertakenBy(c.evicted) {
+	if guard.isOvertakenBy(c.evicted) || guard.isOvertakenBy(c.foreign) {
 		return fmt.Errorf("%w: a newer import may have a line for key %.64q", ErrNewerVersion, key)
 	}
 	return nil

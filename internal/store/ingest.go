@@ -127,7 +127,11 @@ func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 			return err
 		}
 	}
-	return s.commit(record, source)
+	err := s.commit(record, source)
+	if err == nil && record.Merged != nil && !record.IsLocal {
+		s.writes.confirmations.addForeignBlocks(record.Merged.Blocks)
+	}
+	return err
 }
 
 // prepareIngest adds the merging and staging of the new blocks of p to record and change.

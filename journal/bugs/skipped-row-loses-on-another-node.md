@@ -1,4 +1,4 @@
-# A delayed put on another node overwrites a value that an import has skipped
+# A delayed put on another node overwrote a value that an import has skipped
 
 **Found by** a review of [the fix for one node](skipped-row-loses-to-older-ticket.md).
 
@@ -6,12 +6,18 @@
 
 **Cause.** A skipped row writes nothing, so the first relay receives the same bytes whether or not the import has run.
 
-**Still open.** No fix was built. It is no limit, since nodes could store more. The options:
+**Fix.** An import that has skipped a row ends with one join block, before it returns. A node that merges another's join block counts it as a confirmation of every key, so an older ticket without a grace period gets `stale_ticket` for any overwrite, and its client repeats the write.
+Join blocks exist in every release since the second, and have no feed line.
+
+**Rejected.**
 
 - Write each row. A repeated import then rewrites every key, which the promise of the skip rules out.
-- Replicate the confirmations. That needs a new message, a hash of each skipped key for every node, and a clock to order them against tickets. It would not help across a partition.
-- Write one marker per import. Each request in flight in the fleet would be refused, and the marker would be a key in 2bb644c.
+- Replicate the hashes of the skipped keys. No block that 2bb644c accepts has room for them.
+- A marker with a time, or one for each group of rows. It would stop the concurrent imports of other relays, which no client can repeat, and an importer's fast clock would defeat every grace period.
 
-`--overwrite` avoids it.
+**Cost.** One block and one fsync per such import, and one further round trip for each overwrite in the fleet whose ticket precedes that block.
 
-**Tests.** `cases/abandoned_writes/abandoned_put_on_other_relay_overwrites_later_import.py`, an expected failure.
+**Still open.** The put supersedes the value if its node has not merged the block, as across a partition or after a snapshot that stands in for it, or runs 2bb644c. So does a request with a grace period, such as an import.
+Across a partition only a write of the row could prevent that. A call in the process of a dataset's only relay writes no block, since a ticket of a tablet's API is then the only other one. `--overwrite` avoids all of these.
+
+**Tests.** `cases/abandoned_writes/abandoned_put_on_other_relay_overwrites_later_import.py`, `TestSkippedRowDefeatsAnOlderTicketOfAnotherNode`.
