@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 )
 
 // Cursor reads the keys of a File in ascending order, and single versions by their location. It is not safe for concurrent use.
@@ -16,6 +17,7 @@ type Cursor struct {
 	page, spare *page
 	key         Key
 	lastKey     []byte
+	version     Version
 }
 
 // NewCursor returns a cursor before the first key.
@@ -64,18 +66,23 @@ func (c *Cursor) readKey() (*Key, error) {
 		return nil, err
 	}
 	key := &c.key
-	if entry.flags&flagSameKey != 0 || bytes.Compare(entry.key, c.lastKey) <= 0 {
-		return nil, fmt.Errorf("%w: key %.64q at offset %d is out of order", ErrDamaged, entry.key, c.offset)
+	key.Key, key.Versions = append(key.Key[:0], c.page.getKey(entry)...), key.Versions[:0]
+	if entry.flags&flagSameKey != 0 || bytes.Compare(key.Key, c.lastKey) <= 0 || !utf8.Valid(key.Key) {
+		return nil, fmt.Errorf("%w: key %.64q at offset %d is out of order or not UTF-8", ErrDamaged, key.Key, c.offset)
 	}
-	*key = Key{append(key.Key[:0], entry.key...), key.Versions[:0], append(key.Replaced[:0], entry.replaced...), key.Names}
-	if err := entry.readNames(&key.Names); err != nil {
+	key.Replaced = append(key.Replaced[:0], c.page.checks[entry.replaced.start:entry.replaced.end]...)
+	if err := c.page.readNames(entry, &key.Names); err != nil {
 		return nil, fmt.Errorf("%w: the names of key %.64q: %w", ErrDamaged, key.Key, err)
 	}
 	for {
-		if entry.flags&flagNoVersion == 0 {
-			key.Versions = append(key.Versions, entry.Version)
-			added := &key.Versions[len(key.Versions)-1]
-			added.Record, added.RecordBytes = nil, len(entry.Record)
+		if count := len(key.Versions); entry.flags&flagNoVersion == 0 {
+			key.Versions = slices.Grow(key.Versions, 1)[:count+1]
+			if err := c.page.decodeVersion(c.file, c.index, &key.Versions[count]); err != nil {
+				return nil, err
+			}
+			if count > 0 && key.Versions[count].Version.Compare(key.Versions[count-1].Version) >= 0 {
+				break
+			}
 		}
 		c.index++
 		if entry, err = c.peekEntry(); err != nil {
@@ -85,12 +92,11 @@ func (c *Cursor) readKey() (*Key, error) {
 			slices.Reverse(key.Versions)
 			return key, nil
 		}
-		count := len(key.Versions)
-		if count == 0 || count == MaxKeyVersions || entry.flags&flagNoVersion != 0 || !bytes.Equal(entry.key, key.Key) ||
-			entry.Version.Version.Compare(key.Versions[count-1].Version) >= 0 {
-			return nil, fmt.Errorf("%w: the versions of key %.64q at offset %d are out of order or too many", ErrDamaged, key.Key, c.offset)
+		if count := len(key.Versions); count == 0 || count == MaxKeyVersions || entry.flags&flagNoVersion != 0 || !bytes.Equal(c.page.getKey(entry), key.Key) {
+			break
 		}
 	}
+	return nil, fmt.Errorf("%w: the versions of key %.64q at offset %d are out of order or too many", ErrDamaged, key.Key, c.offset)
 }
 
 // GetLocation returns the location of the key that Next would return.
@@ -113,5 +119,10 @@ func (c *Cursor) ReadVersion(location Location) ([]byte, *Version, error) {
 	if index >= len(c.page.entries) || c.page.entries[index].flags&flagNoVersion != 0 {
 		return nil, nil, fmt.Errorf("%w: the page at offset %d has no version %d", ErrDamaged, c.page.offset, index)
 	}
-	return c.page.entries[index].key, &c.page.entries[index].Version, nil
+	if err := c.page.decodeVersion(c.file, index, &c.version); err != nil {
+		return nil, nil, err
+	}
+	entry := &c.page.entries[index]
+	c.version.Record = c.page.records[entry.record.start:entry.record.end:entry.record.end]
+	return c.page.getKey(entry), &c.version, nil
 }

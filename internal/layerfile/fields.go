@@ -154,19 +154,28 @@ func (w *fieldWriter) writeField(f field) {
 	w.writeBits(f.value&(1<<extraBitCount-1), extraBitCount)
 }
 
-// fieldReader decodes fields. Its caller checks isInvalid at the end.
+// fieldReader decodes fields. Its caller checks isInvalid after finishBits.
 type fieldReader struct {
 	bitReader
-	codes *[columnCount]code
+	codes *[columnCount]decodingTable
 }
 
 func (r *fieldReader) read(c column) uint64 {
-	symbol := r.readSymbol(&r.codes[c])
-	if c < firstNumberColumn {
-		return symbol
+	table, window := &r.codes[c], r.peekBits()
+	match := table.matches[window>>(64-lookupBits)]
+	if !match.isFound {
+		match = table.findSymbol(window, maxCodeBits)
+		r.isInvalid = r.isInvalid || !match.isFound
 	}
-	least, extraBitCount := expandSymbol(symbol)
-	return least | r.readBits(extraBitCount)
+	if r.position += int(match.length); c < firstNumberColumn {
+		return uint64(match.symbol)
+	}
+	least, extraBitCount := expandSymbol(uint64(match.symbol))
+	if extraBitCount > windowBits-maxCodeBits {
+		return least | r.readBits(extraBitCount)
+	}
+	r.position += extraBitCount
+	return least | window<<match.length>>(64-extraBitCount)
 }
 
 // readCount reads a number that must not exceed limit.

@@ -38,7 +38,7 @@ type File struct {
 	size, firstOffset int64
 	// baseTime predicts the first time of each page.
 	baseTime uint64
-	codes    [columnCount]code
+	codes    [columnCount]decodingTable
 	authors  [][]byte
 	// writers are those that a version refers to.
 	writers []tableEntry
@@ -141,7 +141,7 @@ func (h *Header) readFields(reader *codec.Reader) {
 // readTables reads the codes, and reverses Writer.listTableFields.
 func (f *File) readTables(header *codec.Reader) {
 	for i := range f.codes {
-		f.codes[i] = readCode(header)
+		f.codes[i].setCode(readCode(header))
 	}
 	authorCount, usedCount := header.Count(maxAuthorCount), header.Count(MaxWriterCount)
 	unusedCount := header.Count(MaxWriterCount - usedCount)
@@ -169,7 +169,7 @@ func (f *File) readTables(header *codec.Reader) {
 		}
 	}
 	slices.SortFunc(f.Context, func(a, b ContextEntry) int { return cmp.Compare(a.Writer, b.Writer) })
-	if r.isInvalid || r.countUnreadBytes() > 0 || !isValidContext(f.Context) {
+	if len(r.finishBits()) > 0 || r.isInvalid || !isValidContext(f.Context) {
 		header.Failf("the tables of %d authors and %d writers are invalid", authorCount, usedCount+unusedCount)
 	}
 }

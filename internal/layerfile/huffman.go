@@ -2,6 +2,7 @@ package layerfile
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/codec"
@@ -154,54 +155,79 @@ func (w *bitWriter) finish() []byte {
 	return data
 }
 
-// bitReader reverses bitWriter. A read past the end, or of an unassigned codeword, sets isInvalid and returns 0.
-type bitReader struct {
-	data []byte
-	// The top pendingCount bits of pending precede data.
-	pending      uint64
-	pendingCount int
-	isInvalid    bool
+// lookupBits is the length of the longest codeword that one lookup decodes.
+const lookupBits = 8
+
+// decodingTable is a code with the result of findSymbol for each prefix of lookupBits.
+type decodingTable struct {
+	code
+	matches [1 << lookupBits]symbolMatch
 }
 
-func (r *bitReader) refill() {
-	for r.pendingCount <= 56 && len(r.data) > 0 {
-		r.pending |= uint64(r.data[0]) << (56 - r.pendingCount)
-		r.data, r.pendingCount = r.data[1:], r.pendingCount+8
+// symbolMatch is a symbol with the length of its codeword. Its zero value is no match.
+type symbolMatch struct {
+	symbol  uint16
+	length  uint8
+	isFound bool
+}
+
+func (t *decodingTable) setCode(c code) {
+	t.code = c
+	for prefix := range t.matches {
+		t.matches[prefix] = c.findSymbol(uint64(prefix)<<(64-lookupBits), lookupBits)
 	}
 }
 
-func (r *bitReader) readBits(count int) uint64 {
-	if count > 32 {
-		high := r.readBits(count - 32)
-		return high<<32 | r.readBits(32)
-	}
-	if r.pendingCount < count {
-		if r.refill(); r.pendingCount < count {
-			r.isInvalid = true
-			return 0
-		}
-	}
-	value := r.pending >> (64 - count)
-	r.pending, r.pendingCount = r.pending<<count, r.pendingCount-count
-	return value
-}
-
-func (r *bitReader) readSymbol(c *code) uint64 {
-	if r.pendingCount < maxCodeBits {
-		r.refill()
-	}
+// findSymbol decodes a codeword of up to maxLength bits from the top of window.
+func (c *code) findSymbol(window uint64, maxLength int) symbolMatch {
 	var first, index uint64
-	for length := range min(maxCodeBits, r.pendingCount) + 1 {
+	for length := range maxLength + 1 {
 		count := uint64(c.countByLength[length])
-		if rank := r.pending>>(64-length) - first; rank < count {
-			r.pending, r.pendingCount = r.pending<<length, r.pendingCount-length
-			return uint64(c.symbols[index+rank])
+		if rank := window>>(64-length) - first; rank < count {
+			return symbolMatch{c.symbols[index+rank], uint8(length), true}
 		}
 		first, index = (first+count)<<1, index+count
 	}
-	r.isInvalid = true
-	return 0
+	return symbolMatch{}
 }
 
-// countUnreadBytes returns the number of bytes after the one that has the last bit read.
-func (r *bitReader) countUnreadBytes() int { return len(r.data) + r.pendingCount/8 }
+// windowBits is the least number of bits that bitReader.peekBits returns.
+const windowBits = 64 - 7
+
+// bitReader reverses bitWriter. It reads zeros past the end, which peekBits or finishBits then reports by isInvalid.
+type bitReader struct {
+	data []byte
+	// position counts bits.
+	position  int
+	isInvalid bool
+}
+
+// peekBits returns the next bits, the first one on top.
+func (r *bitReader) peekBits() uint64 {
+	if offset := r.position >> 3; offset+8 <= len(r.data) {
+		return binary.BigEndian.Uint64(r.data[offset:]) << (r.position & 7)
+	}
+	return r.peekLastBits()
+}
+
+func (r *bitReader) peekLastBits() uint64 {
+	var padded [8]byte
+	copy(padded[:], r.data[min(r.position>>3, len(r.data)):])
+	r.isInvalid = r.isInvalid || r.position > 8*len(r.data)
+	return binary.BigEndian.Uint64(padded[:]) << (r.position & 7)
+}
+
+func (r *bitReader) readBits(count int) (value uint64) {
+	if count > windowBits {
+		value, count = r.readBits(count-32)<<32, 32
+	}
+	value |= r.peekBits() >> (64 - count)
+	r.position += count
+	return value
+}
+
+// finishBits returns the bytes after the one that has the last bit read.
+func (r *bitReader) finishBits() []byte {
+	r.isInvalid = r.isInvalid || r.position > 8*len(r.data)
+	return r.data[min((r.position+7)>>3, len(r.data)):]
+}

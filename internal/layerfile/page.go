@@ -1,10 +1,8 @@
 package layerfile
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -45,22 +43,39 @@ const (
 	flagBits = iota
 )
 
+// pageEntry has the fields of an entry as they are stored. A point read decodes all entries of a page to find one record,
+// so an entry has no pointers, and its lookups in the header's tables wait for page.decodeVersion.
 type pageEntry struct {
-	Version
-	key                   []byte
-	replaced              []uint32
-	names                 []byte
-	recordSize, namesSize int
-	flags                 uint64
+	blockFields
+	// key is in page.keys, replaced in page.checks, and record, which the names follow, in page.records.
+	key, replaced, record  extent
+	namesSize, base, flags uint32
 }
 
-// page is a decoded page. Its entries refer to its buffers.
+// blockFields are those that flagSameBlock shares.
+type blockFields struct {
+	time, hashPrefix, sequenceDifference uint64
+	origin                               block.Dot
+	writerIndex, authorIndex             uint32
+	// hasWriter is false in an entry without a version. The others are flags of the entry that has stored the fields.
+	hasWriter, hasAuthor, isLastBlock, hasOwnAuthor bool
+}
+
+type extent struct{ start, end uint32 }
+
+func makeExtent(start, end int) extent { return extent{uint32(start), uint32(end)} }
+
+// page is a page with its fields decoded.
 type page struct {
-	frames      frameReader
-	offset, end int64
-	entries     []pageEntry
-	keys        []byte
-	checks      []uint32
+	frames        frameReader
+	offset, end   int64
+	entries       []pageEntry
+	keys, records []byte
+	checks        []uint32
+}
+
+func (p *page) getKey(entry *pageEntry) []byte {
+	return p.keys[entry.key.start:entry.key.end:entry.key.end]
 }
 
 // load decodes the page at offset, unless p has it already.
@@ -75,33 +90,32 @@ func (p *page) load(f *File, offset int64) error {
 	}
 	p.offset, p.end = offset, end
 	r := fieldReader{bitReader{data: payload}, &f.codes}
-	previous := &pageEntry{Version: Version{Version: block.Version{Time: f.baseTime}}}
-	for count := int(r.readBits(locationIndexBits)) + 1; len(p.entries) < count && !r.isInvalid; {
-		p.entries = append(p.entries, pageEntry{})
-		entry := &p.entries[len(p.entries)-1]
-		p.readEntry(f, &r, entry, previous)
-		previous = entry
+	previous, count := &pageEntry{blockFields: blockFields{time: f.baseTime}}, int(r.readBits(locationIndexBits))+1
+	entries := slices.Grow(p.entries, count)[:count]
+	for index := 0; index < count && !r.isInvalid; index++ {
+		p.readEntry(f, &r, entries[:index+1], previous)
+		previous = &entries[index]
 	}
-	records := codec.NewReader(payload[len(payload)-r.countUnreadBytes():])
-	for i := range p.entries {
-		entry := &p.entries[i]
-		entry.Record, entry.names = records.Next(entry.recordSize), records.Next(entry.namesSize)
+	if p.records = r.finishBits(); r.isInvalid || int(previous.record.end+previous.namesSize) != len(p.records) {
+		return p.makeMalformedError()
 	}
-	if r.isInvalid || records.Finish() != nil {
-		p.entries = p.entries[:0]
-		return fmt.Errorf("%w: the page at offset %d is malformed", ErrDamaged, offset)
-	}
+	p.entries = entries
 	return nil
 }
 
-// readEntry reverses Writer.addEntry. entry is the last of p.entries.
-func (p *page) readEntry(f *File, r *fieldReader, entry, previous *pageEntry) {
-	index, flags := len(p.entries)-1, r.read(columnFlags)
-	entry.flags, entry.key, entry.Location = flags, previous.key, makeLocation(p.offset, index)
+func (p *page) makeMalformedError() error {
+	return fmt.Errorf("%w: the page at offset %d is malformed", ErrDamaged, p.offset)
+}
+
+// readEntry reverses Writer.addEntry for the last of entries.
+func (p *page) readEntry(f *File, r *fieldReader, entries []pageEntry, previous *pageEntry) {
+	index, flags := len(entries)-1, r.read(columnFlags)
+	entry := &entries[index]
+	*entry = pageEntry{}
+	entry.flags, entry.key, entry.time = uint32(flags), previous.key, previous.time
 	if start := len(p.keys); flags&flagSameKey == 0 || index == 0 {
-		p.keys = r.appendText(p.keys, keyColumns, previous.key, block.MaxKeyBytes)
-		entry.key = p.keys[start:len(p.keys):len(p.keys)]
-		r.isInvalid = r.isInvalid || bytes.Compare(entry.key, previous.key) <= 0 || !utf8.Valid(entry.key)
+		p.keys = r.appendText(p.keys, keyColumns, p.getKey(previous), block.MaxKeyBytes)
+		entry.key = makeExtent(start, len(p.keys))
 	}
 	replacedCount, start := 0, len(p.checks)
 	if flags&flagOneReplaced != 0 {
@@ -112,82 +126,91 @@ func (p *page) readEntry(f *File, r *fieldReader, entry, previous *pageEntry) {
 	for ; replacedCount > 0 && !r.isInvalid; replacedCount-- {
 		p.checks = append(p.checks, uint32(r.readBits(32)))
 	}
-	entry.replaced, entry.Version.Version.Time = p.checks[start:], previous.Version.Version.Time
+	entry.replaced = makeExtent(start, len(p.checks))
+	recordStart, recordSize := int(previous.record.end+previous.namesSize), 0
 	if flags&flagNoVersion == 0 {
-		p.readVersion(f, r, entry)
-		if entry.HasRecord() {
-			entry.recordSize = r.readCount(columnRecordSize, MaxRecordBytes)
+		if flags&flagSameBlock != 0 {
+			entry.blockFields = entries[index-r.readCount(columnBlockDistance, index)].blockFields
+		} else {
+			entry.readFields(f, r, flags)
+		}
+		if flags&flagBase != 0 && flags&flagOneReplaced != 0 && len(p.checks) > start {
+			entry.base = p.checks[start]
+		} else if flags&flagBase != 0 {
+			entry.base = uint32(r.readBits(32))
+		}
+		if entry.hasAuthor = entry.hasAuthor && flags&flagKept == 0; flags&(flagDeleted|flagKept) == 0 {
+			recordSize = r.readCount(columnRecordSize, MaxRecordBytes)
 		}
 	}
+	entry.record = makeExtent(recordStart, recordStart+recordSize)
 	if flags&flagFullNames != 0 {
-		entry.namesSize = r.readCount(columnRareNumber, maxNamesBytes)
+		entry.namesSize = uint32(r.readCount(columnRareNumber, maxNamesBytes))
 	} else if flags&flagShortNames != 0 {
-		entry.namesSize = 2 * r.readCount(columnShortCount, names.MaxGroupShorts)
+		entry.namesSize = uint32(2 * r.readCount(columnShortCount, names.MaxGroupShorts))
 	}
 }
 
-// readNames replaces set, whose slices it reuses, with the names of the key that starts with e.
-func (e *pageEntry) readNames(set *names.Set) error {
-	if e.flags&flagFullNames != 0 {
-		reader := codec.NewReader(e.names)
-		set.ReadRecord(reader, e.getGreatestTime())
-		return reader.Finish()
+// readFields takes b with the time of the previous entry.
+func (b *blockFields) readFields(f *File, r *fieldReader, flags uint64) {
+	b.time = decodeDifference(r.read(columnTime), b.time)
+	b.writerIndex = uint32(r.readCount(columnWriterIndex, len(f.writers)-1))
+	b.hasWriter, b.hasAuthor, b.isLastBlock, b.hasOwnAuthor = true, true, flags&flagLastBlock != 0, flags&flagOwnAuthor != 0
+	if !b.isLastBlock {
+		b.sequenceDifference = r.read(columnSequence)
+		b.hashPrefix = r.readBits(32) << 32
 	}
-	set.Names, set.Floor, set.Groups = set.Names[:0], names.Name{}, set.Groups[:0]
-	if len(e.names) > 0 {
-		set.Groups = slices.Grow(set.Groups, 1)[:1]
-		set.Groups[0] = names.Group{EndTime: e.getGreatestTime(), Shorts: names.ReadShorts(set.Groups[0].Shorts[:0], e.names)}
+	b.hashPrefix |= r.readBits(32)
+	if flags&flagOrigin != 0 {
+		b.origin = block.Dot{Writer: block.Writer(r.readBits(64)), Sequence: r.read(columnRareNumber)}
+	}
+	if b.hasOwnAuthor {
+		b.authorIndex = uint32(r.readCount(columnAuthorIndex, len(f.authors)-1))
+	}
+}
+
+// decodeVersion sets v to the version of entry index, without its record.
+func (p *page) decodeVersion(f *File, index int, v *Version) error {
+	entry := &p.entries[index]
+	flags := entry.flags
+	v.Version, v.Dot, v.Origin = block.Version{Time: entry.time, HashPrefix: entry.hashPrefix}, block.Dot{}, entry.origin
+	v.IsDeleted, v.IsPurged, v.IsKept, v.HasBase = flags&flagDeleted != 0, flags&flagPurged != 0, flags&flagKept != 0, flags&flagBase != 0
+	v.Base, v.Author, v.Record = entry.base, nil, nil
+	v.RecordBytes, v.Location = int(entry.record.end-entry.record.start), makeLocation(p.offset, index)
+	if entry.hasWriter {
+		writer := &f.writers[entry.writerIndex]
+		if v.Dot = (block.Dot{Writer: writer.Writer, Sequence: decodeDifference(entry.sequenceDifference, writer.Count)}); entry.isLastBlock {
+			v.Version.HashPrefix |= uint64(writer.Check) << 32
+		}
+		if entry.hasAuthor && entry.hasOwnAuthor {
+			v.Author = f.authors[entry.authorIndex]
+		} else if entry.hasAuthor {
+			v.Author = f.authors[writer.authorIndex]
+		}
+	}
+	if !v.isValid() {
+		return p.makeMalformedError()
 	}
 	return nil
 }
 
-func (e *pageEntry) getGreatestTime() uint64 {
-	if e.flags&flagNoVersion != 0 {
-		return 0
+// readNames replaces set, whose slices it reuses, with the names of the key that starts with entry.
+func (p *page) readNames(entry *pageEntry, set *names.Set) error {
+	encoded, greatestTime := p.records[entry.record.end:][:entry.namesSize], entry.time
+	if entry.flags&flagNoVersion != 0 {
+		greatestTime = 0
 	}
-	return e.Version.Version.Time
-}
-
-func (p *page) readVersion(f *File, r *fieldReader, entry *pageEntry) {
-	v, flags := &entry.Version, entry.flags
-	v.IsDeleted, v.IsPurged, v.IsKept, v.HasBase = flags&flagDeleted != 0, flags&flagPurged != 0, flags&flagKept != 0, flags&flagBase != 0
-	if index := len(p.entries) - 1; flags&flagSameBlock != 0 {
-		earlier := &p.entries[index-r.readCount(columnBlockDistance, index)].Version
-		v.Version, v.Dot, v.Origin, v.Author = earlier.Version, earlier.Dot, earlier.Origin, earlier.Author
-	} else {
-		readBlockFields(f, r, v, flags)
+	if entry.flags&flagFullNames != 0 {
+		reader := codec.NewReader(encoded)
+		set.ReadRecord(reader, greatestTime)
+		return reader.Finish()
 	}
-	if v.HasBase && flags&flagOneReplaced != 0 && len(entry.replaced) == 1 {
-		v.Base = entry.replaced[0]
-	} else if v.HasBase {
-		v.Base = uint32(r.readBits(32))
+	set.Names, set.Floor, set.Groups = set.Names[:0], names.Name{}, set.Groups[:0]
+	if len(encoded) > 0 {
+		set.Groups = slices.Grow(set.Groups, 1)[:1]
+		set.Groups[0] = names.Group{EndTime: greatestTime, Shorts: names.ReadShorts(set.Groups[0].Shorts[:0], encoded)}
 	}
-	if v.IsKept {
-		v.Author = nil
-	}
-	r.isInvalid = r.isInvalid || !v.isValid()
-}
-
-func readBlockFields(f *File, r *fieldReader, v *Version, flags uint64) {
-	v.Version.Time = decodeDifference(r.read(columnTime), v.Version.Time)
-	writerIndex := r.readCount(columnWriterIndex, len(f.writers)-1)
-	if r.isInvalid {
-		return
-	}
-	writer := &f.writers[writerIndex]
-	v.Dot, v.Author = block.Dot{Writer: writer.Writer, Sequence: writer.Count}, f.authors[writer.authorIndex]
-	if flags&flagLastBlock != 0 {
-		v.Version.HashPrefix = uint64(writer.Check)<<32 | r.readBits(32)
-	} else {
-		v.Dot.Sequence = decodeDifference(r.read(columnSequence), writer.Count)
-		v.Version.HashPrefix = r.readBits(64)
-	}
-	if flags&flagOrigin != 0 {
-		v.Origin = block.Dot{Writer: block.Writer(r.readBits(64)), Sequence: r.read(columnRareNumber)}
-	}
-	if flags&flagOwnAuthor != 0 {
-		v.Author = f.authors[r.readCount(columnAuthorIndex, len(f.authors)-1)]
-	}
+	return nil
 }
 
 func (v *Version) isValid() bool {
