@@ -23,6 +23,11 @@ func (s *Store) VisitValues(versions []KeyVersion, visit func(index int, value [
 	return s.state.VisitValues(versions, visit)
 }
 
+// VisitLiveValues is VisitValues for the results of FindCommittedVersions that names select. It is fastest for ascending keys.
+func (s *Store) VisitLiveValues(names []ValueName, visit func(version KeyVersion, value []byte) bool) {
+	s.state.VisitLiveValues(names, visit)
+}
+
 // ListSuperseded returns what version has superseded, or nothing if its block cannot be read. readBytes is as in VisitValues.
 func (s *Store) ListSuperseded(version KeyVersion) (superseded []block.Version, readBytes int) {
 	return s.state.ListSuperseded(version)

@@ -143,19 +143,13 @@ func (b *baseBatch) readBases(source *store.Store, pendingKeys map[string]bool) 
 	})
 	b.dropKnownBases()
 	slices.SortFunc(b.unread, func(x, y pack.BaseRef) int { return strings.Compare(x.Key, y.Key) })
-	var versions []store.KeyVersion
+	var liveNames []store.ValueName
 	for _, ref := range b.unread {
-		if len(b.values) >= maxReadBytes || pendingKeys[ref.Key] || b.firstSelectors[ref.Key] != ref.Selector {
-			continue
-		}
-		key := []byte(ref.Key)
-		entries, _ := source.FindCommittedVersions(key) // The base is then missing.
-		if index := slices.IndexFunc(entries, func(entry store.Entry) bool { return pack.GetSelector(entry.Version) == ref.Selector }); index >= 0 {
-			versions = append(versions, store.KeyVersion{Key: key, Version: entries[index].Version})
+		if len(b.values) < maxReadBytes && !pendingKeys[ref.Key] && b.firstSelectors[ref.Key] == ref.Selector {
+			liveNames = append(liveNames, store.ValueName{Key: []byte(ref.Key), Selector: uint16(ref.Selector)})
 		}
 	}
-	source.VisitValues(versions, func(index int, value []byte) bool {
-		read := versions[index]
+	source.VisitLiveValues(liveNames, func(read store.KeyVersion, value []byte) bool {
 		return b.addBase(pack.BaseRef{Key: string(read.Key), Selector: pack.GetSelector(read.Version)}, pack.Base{Version: read.Version, Value: value})
 	})
 	b.dropKnownBases()

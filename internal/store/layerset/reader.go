@@ -97,12 +97,9 @@ func (r *Reader) ReportDamage(reference Reference, cause error) error {
 	return ErrVoid
 }
 
-// Prefetch starts to read the pages of a chain into the page cache, so that the disk serves them and the base at once.
+// Prefetch starts to read the pages of a chain into the page cache, so that the disk serves them and other reads at once.
 func (r *Reader) Prefetch(reference Reference) {
 	decoded := reference.decode()
-	if decoded.length == 1 && !decoded.hasBase {
-		return
-	}
 	for _, record := range decoded.links[:decoded.length] {
 		if index, found := slices.BinarySearchFunc(r.files, record.fileNumber, compareNumber); found && r.files[index].handle != nil {
 			_ = r.files[index].handle.Prefetch(layerfile.Location(record.location).GetExtent()) // The read reports a failure.

@@ -82,6 +82,12 @@ func (r Reference) decode() (decoded chain) {
 	return decoded
 }
 
+// IsEdit reports whether the value needs more than one record.
+func (r Reference) IsEdit() bool {
+	decoded := r.decode()
+	return decoded.length > 1 || decoded.hasBase
+}
+
 // GetBase returns the Base at the end of the chain, if there is one.
 func (r Reference) GetBase() (base Base, hasBase bool) {
 	decoded := r.decode()

@@ -96,7 +96,9 @@ func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
 	}
 	layers := d.layers.NewReader()
 	defer layers.Close()
-	layers.Prefetch(entry.Reference)
+	if entry.Reference.IsEdit() {
+		layers.Prefetch(entry.Reference)
+	}
 	return d.readLatestContent(layers, key, entry)
 }
 

@@ -68,6 +68,34 @@ func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []by
 	return readBytes
 }
 
+// VisitLiveValues is VisitValues for the results of FindCommittedVersions that names select. A value in the layer files needs no second lookup.
+func (d *DB) VisitLiveValues(names []valuecache.Name, visit func(version KeyVersion, value []byte) bool) {
+	layers := d.layers.NewReader()
+	defer layers.Close()
+	var stored, referenced []KeyVersion
+	var entries []Entry
+	for _, name := range names {
+		live, _ := d.FindCommittedVersions(name.Key) // A value that cannot be read is skipped.
+		index := slices.IndexFunc(live, func(entry Entry) bool { return valuecache.MakeName(name.Key, entry.Version).Selector == name.Selector })
+		switch {
+		case index < 0 || live[index].Deleted:
+		case layers.Has(live[index].Reference):
+			referenced, entries = append(referenced, KeyVersion{name.Key, live[index].Version}), append(entries, live[index])
+			if len(names) >= valuecache.MinPrefetchCount {
+				layers.Prefetch(live[index].Reference)
+			}
+		default:
+			stored = append(stored, KeyVersion{name.Key, live[index].Version})
+		}
+	}
+	for index, version := range referenced {
+		if content, err := d.readLatestContent(layers, version.Key, entries[index]); err == nil && !visit(version, content.Value) {
+			return
+		}
+	}
+	d.VisitValues(stored, func(index int, value []byte) bool { return visit(stored[index], value) })
+}
+
 // visitCachedValues returns the indexes of the values that the cache lacks, or none if visit has returned false.
 func (d *DB) visitCachedValues(versions []KeyVersion, visit func(index int, value []byte) bool) (remaining []int) {
 	names, isVisited := make([]valuecache.Name, len(versions)), make([]bool, len(versions))

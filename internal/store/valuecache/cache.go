@@ -28,8 +28,8 @@ const (
 	bytesPerSlot = 768
 	// A file in which less than one byte in minLiveDivisor is live is removed, unless it is one of the last keptFileCount.
 	minLiveDivisor, keptFileCount = 64, 2
-	// minPrefetchCount is the number of records from which Visit starts all its reads before it waits for one.
-	minPrefetchCount = 8
+	// MinPrefetchCount is the number of records from which Visit starts all its reads before it waits for one.
+	MinPrefetchCount = 8
 )
 
 // Name selects a record. If two versions of Key have the same Selector, it selects the later one.
@@ -217,7 +217,7 @@ func (c *Cache) locateRecord(hash uint32) (*file, slot) {
 // Visit calls visit with the index and the record of each of names that it finds, until visit returns false.
 // The record is valid during the call. It reports whether it has reached the end of names.
 func (c *Cache) Visit(names []Name, visit func(index int, record Record) bool) bool {
-	for index := 0; index < len(names) && len(names) >= minPrefetchCount; index++ {
+	for index := 0; index < len(names) && len(names) >= MinPrefetchCount; index++ {
 		c.prefetchRecord(names[index])
 	}
 	var reader Reader
