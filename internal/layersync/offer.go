@@ -17,6 +17,12 @@ const (
 	largeStateBytes = 16 << 20
 	// minReplacedBytes, about half a minute of the fleet's peak, are not worth a hole in the tablet's history.
 	minReplacedBytes = 256 << 10
+	// blockTimeBytes pass a link of 5 Mbit/s in the 50 µs of CPU time that a tablet saves for each block which layers replace.
+	blockTimeBytes = 32
+	// installationBlockCount blocks take a tablet as long as the round trips and the commit of an installation.
+	installationBlockCount = 8192
+	// To save that time, layers may exceed the bytes of their blocks by at most 1/maxExcessDivisor. Bytes are the cellular bill too.
+	maxExcessDivisor = 2
 )
 
 // Backlog describes the blocks that a tablet lacks.
@@ -43,7 +49,7 @@ type candidate struct {
 }
 
 // ChoosePlan returns the layers that replace most of the backlog of the sender of request, and the log position below which it
-// needs the blocks all the same. The plan is nil if blocks or key ranges are cheaper, or if the layers do not fit the tablet's disk.
+// needs the blocks all the same. The plan is nil if blocks or key ranges are better, or if the layers do not fit the tablet's disk.
 func (b Backlog) ChoosePlan(catalog *layer.Catalog, request *wire.Fetch) (_ Plan, start uint64) {
 	view := b.Source.View()
 	blockCount := view.BlockCount - min(view.BlockCount, view.End-b.Positions.First)
@@ -67,7 +73,7 @@ func (b Backlog) ChoosePlan(catalog *layer.Catalog, request *wire.Fetch) (_ Plan
 	// No block of a hole can be sent, and the state that would replace them is encoded for each tablet.
 	if crossesHole := hasHole && hole.First < best.replaced.End; !crossesHole && !b.IgnoresCost {
 		replaced := store.Range{First: max(best.replaced.First, b.Positions.First), End: best.replaced.End}
-		if limit := max(best.fileBytes, minReplacedBytes); b.countBytes(replaced, limit) <= limit || b.prefersKeyRanges(best) {
+		if b.prefersBlocks(replaced, best.fileBytes) || b.prefersKeyRanges(best) {
 			return nil, 0
 		}
 	}
@@ -112,6 +118,13 @@ func (b Backlog) consider(best *candidate, first *layer.Layer, request *wire.Fet
 	if c.totalBytes < best.totalBytes {
 		*best = c
 	}
+}
+
+// prefersBlocks reports whether the blocks at replaced are faster than layers of fileBytes, or much smaller.
+func (b Backlog) prefersBlocks(replaced store.Range, fileBytes int64) bool {
+	savedBlockCount := max(0, int64(replaced.End)-int64(replaced.First)-installationBlockCount)
+	limit := max(minReplacedBytes, fileBytes-savedBlockCount*blockTimeBytes, fileBytes*maxExcessDivisor/(maxExcessDivisor+1))
+	return b.countBytes(replaced, limit) <= limit
 }
 
 // prefersKeyRanges counts the blocks after the last cut too, which a builder that lags leaves. It spares most large chains the samples of the log.

@@ -237,6 +237,34 @@ func TestRelayOffersNoLayersThatCostMoreThanBlocks(t *testing.T) {
 	}
 }
 
+func TestRelayOffersSlightlyLargerLayersForManyBlocks(t *testing.T) {
+	t.Parallel()
+	const blockCount = 20_000
+	f := newLayerFleet(t)
+	relay := f.relays[0]
+	start := relay.layers.GetCatalog().Newest
+	relay.write("new", blockCount)
+	f.maintainUntil(time.Minute, "a cut has the blocks", func() bool {
+		return relay.layers.GetCatalog().Newest.BlockCount+layerCutBlocks > relay.store.View().BlockCount
+	})
+	choosePlan := func(backlogBytes int64) layersync.Plan {
+		backlog := layersync.Backlog{Source: relay.store, Positions: store.Range{First: start.BlockCount, End: relay.store.View().End}, SnapshotMinBytes: 1 << 40}
+		backlog.EstimatePack = func(positions store.Range, _ int) int64 { return backlogBytes * int64(positions.Len()) / blockCount }
+		plan, _ := backlog.ChoosePlan(relay.layers.GetCatalog(), &wire.Fetch{Have: []block.ID{start.Heads[0].ID}, MaxLayerBytes: 1 << 30})
+		return plan
+	}
+	var fileBytes int64
+	for _, layer := range choosePlan(1 << 30) {
+		fileBytes += layer.File.Size
+	}
+	if choosePlan(fileBytes*9/10) == nil {
+		t.Errorf("no layers of %d bytes are offered for blocks that are a tenth smaller", fileBytes)
+	}
+	if choosePlan(fileBytes*6/10) != nil {
+		t.Errorf("layers of %d bytes are offered for blocks that are 40%% smaller", fileBytes)
+	}
+}
+
 func TestDamagedLayerOfATabletIsRepaired(t *testing.T) {
 	t.Parallel()
 	f := newLayerFleet(t)
