@@ -62,7 +62,9 @@ func (r *ContentReply) ReadNext(maxBytes int) *wire.Contents {
 type ContentFetch struct {
 	// FailureCount fetches of these versions have failed before, so another peer may do better.
 	FailureCount int
-	wake         func()
+	// MinBlockCount is that of the cut that has the versions, or 0. A relay with fewer blocks may lack them.
+	MinBlockCount uint64
+	wake          func()
 
 	mutex sync.Mutex
 	// pending are not answered yet. The open request, if any, has the first askedCount of them.

@@ -111,7 +111,8 @@ func (b Backlog) consider(best *candidate, first *layer.Layer, request *wire.Fet
 		c.replaced.End = b.Source.View().Horizon.End // The cut is in a hole.
 	}
 	hole, hasHole := b.Source.View().FindNextHole(b.Positions.First)
-	if !isStartKnown || hasHole && hole.First < c.replaced.First || c.fileBytes > request.MaxLayerBytes {
+	// The fetch ends with b.Positions, although the log may have grown since it began.
+	if !isStartKnown || c.replaced.First > b.Positions.End || hasHole && hole.First < c.replaced.First || c.fileBytes > request.MaxLayerBytes {
 		return
 	}
 	c.totalBytes = c.fileBytes + b.countBytes(store.Range{First: b.Positions.First, End: c.replaced.First}, best.totalBytes)

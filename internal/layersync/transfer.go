@@ -35,8 +35,10 @@ type transfer struct {
 	skippedBytes int64
 
 	installation *store.Installation
-	isProven     bool
-	forks        store.ForkEvidence
+	// blockCount is that of the last cut of installation.
+	blockCount uint64
+	isProven   bool
+	forks      store.ForkEvidence
 	// contents, unless it is nil, fetches missing values of installation.
 	contents   *ContentFetch
 	eventCount int64
@@ -177,7 +179,7 @@ func (t *transfer) startInstallation() error {
 	for i, layer := range t.plan {
 		snapshot.Layers = append(snapshot.Layers, store.LayerSource{Name: layer.File.String(), Content: t.layers[i], Size: layer.File.Size, Model: models[layer.Model]})
 	}
-	snapshot.Forks, t.isProven, t.headers = &t.forks, isProven, nil
+	snapshot.Forks, t.isProven, t.blockCount, t.headers = &t.forks, isProven, t.headers[len(t.headers)-1].BlockCount, nil
 	if t.installation, err = destination.StartInstallation(snapshot); err == nil && destination.HasMergedRemoteFrom(end) {
 		return store.ErrSnapshotOutdated
 	}
@@ -218,7 +220,7 @@ func (t *transfer) fetchMissingValues() error {
 		}
 	}
 	if missing := t.installation.ListMissingValues(); t.contents == nil && len(missing) > 0 {
-		t.contents = &ContentFetch{wake: t.client.config.Wake, pending: slices.Clone(missing)}
+		t.contents = &ContentFetch{MinBlockCount: t.blockCount, wake: t.client.config.Wake, pending: slices.Clone(missing)}
 		t.contents.continueItem(t.client.interruptedContents)
 		t.client.interruptedContents = nil
 	}

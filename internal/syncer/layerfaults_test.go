@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/layersync"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -113,5 +114,36 @@ func TestLayersKeepAHeadThatTheRelayLacks(t *testing.T) {
 		if !found || !f.relays[0].hasKey("unsent") || !f.tablet.hasKey("unsent") {
 			t.Errorf("isLegacy %t: relay has block %t, key %t; tablet %t", isLegacy, found, f.relays[0].hasKey("unsent"), f.tablet.hasKey("unsent"))
 		}
+	}
+}
+
+func TestRelayThatLacksTheCutIsNotAskedForItsValues(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	lagging := f.addNode("lagging", true)
+	lagging.copyLog(f.tablet)
+	f.tablet.writeRecords(0, 50, 100)
+	link := f.connect(f.tablet, f.relays[0])
+	link.holdsFrame = func(frame []byte) bool { return frame[0] == wire.GetKind(&wire.Contents{}) }
+	f.maintainUntil(time.Minute, "the tablet requests values", func() bool { return link.peer.countSent(&wire.ContentRequest{}) > 0 })
+	link.close(errors.New("cut"))
+	f.connect(f.tablet, lagging)
+	if f.maintainFor(3 * time.Second); !f.tablet.layerClient.GetStatus().HasPlan {
+		t.Fatal("the tablet has dropped its plan")
+	}
+	f.connect(f.tablet, f.relays[1])
+	f.maintainUntil(5*time.Second, "the layers are installed", func() bool { return f.tablet.CountLayerInstallations() == 1 })
+}
+
+// The relay has merged the starting cut after the fetch began.
+func TestOfferedLayersStartWithinTheFetch(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	view := f.tablet.store.View()
+	backlog := layersync.Backlog{Source: f.relays[0].store, Positions: store.Range{First: view.End, End: view.End + 1}, IgnoresCost: true}
+	backlog.EstimatePack = func(_ store.Range, storedBytes int) int64 { return int64(storedBytes) }
+	request := &wire.Fetch{Have: []block.ID{view.Heads[0].Hash.ID()}, MaxLayerBytes: 1 << 30}
+	if _, start := backlog.ChoosePlan(f.relays[0].layers.GetCatalog(), request); start > backlog.Positions.End {
+		t.Errorf("the layers start at position %d, and the fetch ends at %d", start, backlog.Positions.End)
 	}
 }

@@ -89,9 +89,12 @@ func (s *Session) endLayerFetch(reason wire.EndReason) {
 }
 
 // findLayerRelay returns the upstream if that is a relay with wire.CapabilityLayers, and otherwise any such relay, or nil.
-func (r *Replica) findLayerRelay() (relay *Session) {
+// Except for the one that has offered the plan, it must have announced minBlockCount blocks.
+func (r *Replica) findLayerRelay(minBlockCount uint64) (relay *Session) {
+	senderName := r.layerClient.GetStatus().SenderName
 	for _, s := range r.sessions {
-		if s.peer.IsRelay && !s.hasFailed && s.hasCapability(wire.CapabilityLayers) && (relay == nil || s == r.upstream) {
+		hasBlocks := s.offer.latest.End >= minBlockCount || s.peer.Name == senderName
+		if s.peer.IsRelay && !s.hasFailed && s.hasCapability(wire.CapabilityLayers) && hasBlocks && (relay == nil || s == r.upstream) {
 			relay = s
 		}
 	}
@@ -111,7 +114,7 @@ func (r *Replica) updateLayers(now time.Time) (pausesFetches bool) {
 	if !status.HasFiles {
 		return false
 	}
-	relay, sender := r.findLayerRelay(), r.sessionsByName[status.SenderName]
+	relay, sender := r.findLayerRelay(0), r.sessionsByName[status.SenderName]
 	isFree := r.snapshotClient.GetStep() == download.StepNone
 	pausesFetches = r.layerClient.Update(now, layersync.Conditions{
 		MayStart: isFree && !r.isDownloadPaused.Load(), MayContinue: !r.isUploadOnly,
@@ -183,7 +186,7 @@ func (r *Replica) CountLayerInstallations() uint64 { return r.totals.layerInstal
 
 // requestContents sends the next request of fetch, unless one is open. It asks a relay first, and after a failure each peer in turn.
 func (r *Replica) requestContents(now time.Time, fetch *layersync.ContentFetch) {
-	s := r.findLayerRelay()
+	s := r.findLayerRelay(fetch.MinBlockCount)
 	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(peer *Session) bool { return !peer.hasCapability(wire.CapabilityLayers) })
 	if fetch.FailureCount > 0 && len(peers) > 0 {
 		s = peers[fetch.FailureCount%len(peers)]
