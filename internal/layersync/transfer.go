@@ -46,7 +46,7 @@ type transfer struct {
 
 func (c *Client) startTransfer(now time.Time, plan Plan, senderName string) (_ *transfer, err error) {
 	t := &transfer{client: c, plan: plan, models: make(map[files.Ref]*files.Download)}
-	options := files.Options{Holders: []string{senderName}, Scope: files.ScopeRelays, Priority: modelPriority, Wake: c.config.Wake}
+	options := files.Options{Holders: []string{senderName}, Scope: files.ScopeRelays, Priority: modelPriority, IsInterleaved: true, Wake: c.config.Wake}
 	for _, ref := range plan.listModels() {
 		download, err := c.config.Exchange.Fetch(now, c.modelFiles, ref, options)
 		if err != nil {
@@ -55,7 +55,7 @@ func (c *Client) startTransfer(now time.Time, plan Plan, senderName string) (_ *
 		}
 		t.models[ref] = download
 	}
-	options.Priority, options.IsInterleaved = layerPriority, true
+	options.Priority = layerPriority
 	for _, layer := range plan {
 		download, err := c.config.Exchange.Fetch(now, c.layerFiles, layer.File, options)
 		if err != nil {

@@ -271,17 +271,17 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 			return nil, false, err
 		}
 		fragments = s.sender.TakeFragments(now)
-		// The blocks before a layer are no more urgent than its file, which can use the link while they wait for credit.
-		if more = len(fragments) > 0; more || !s.sender.HasOfferedLayers() {
+		// The blocks before a layer are no more urgent than its file, which can use the link while they wait for credit, or for their encoding.
+		if more = len(fragments) > 0; more && s.sender.IsSending() || !s.sender.HasOfferedLayers() {
 			return fragments, more, nil
 		}
 	}
 	if frame := s.readContentReply(); frame != nil {
-		fragments, more = [][]byte{frame}, true
+		fragments, more = append(fragments, frame), true
 	} else if frame, hasRequests := s.files.ReadReply(s.sender.Size.GetMessageLimit()); frame != nil || hasRequests {
 		// Files go one frame at a time, so that a new pack need not wait.
 		if more = more || hasRequests; frame != nil {
-			fragments = [][]byte{frame}
+			fragments = append(fragments, frame)
 		}
 	}
 	return fragments, more, nil
