@@ -15,6 +15,10 @@ const (
 	// MaxOfflineInterval is the longest time between two rounds. If the app does not report network
 	// changes, it leaves two thirds of the promised 60 s for the catch-up, or one third after a failed round.
 	MaxOfflineInterval = backoff.ConvergenceTime / 3
+	// From about 50 minutes on, the backlog needs more of those 60 s: at 5 Mbit/s, the time offline over backlogTimeDivisor.
+	// The interval then shrinks, down to longOfflineInterval.
+	backlogTimeDivisor  = 72
+	longOfflineInterval = MaxOfflineInterval / 2
 	// offlineIntervalDivisor makes the interval a share of the time offline.
 	offlineIntervalDivisor = 8
 )
@@ -27,7 +31,8 @@ func (p *Planner) updateOfflineSchedule(now time.Time) {
 	if offlineDuration < offlineBackoffDelay {
 		p.offline = offlineSchedule{}
 	} else if p.isDue(p.offline.nextRoundTime, now) {
-		interval := min(offlineDuration/offlineIntervalDivisor, MaxOfflineInterval)
+		spareTime := max(backoff.ConvergenceTime-offlineDuration/backlogTimeDivisor, longOfflineInterval)
+		interval := min(offlineDuration/offlineIntervalDivisor, MaxOfflineInterval, spareTime)
 		p.offline = offlineSchedule{now, now.Add(maxRedialDelay / 2), now.Add(interval/2 + p.addJitter(interval/2))}
 	}
 }

@@ -1,0 +1,23 @@
+package topology
+
+import (
+	"testing"
+	"time"
+)
+
+// An hour of peak writes takes up to 50 of the promised 60 s at 5 Mbit/s.
+func TestOfflineTabletLeavesTimeForTheBacklogOfAnHour(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(time.Hour)
+	tablet.dialTimes = nil
+	network.runFor(10 * time.Minute)
+	if count := len(tablet.dialTimes); count < 60 || count > 80 {
+		t.Fatalf("the tablet dialled %d times in 10 minutes, expected 60 to 80", count)
+	}
+	for index, dialTime := range tablet.dialTimes[1:] {
+		if delay := dialTime.Sub(tablet.dialTimes[index]); delay > 10*time.Second+stepInterval {
+			t.Fatalf("two dials are %v apart, expected at most 10 s", delay)
+		}
+	}
+}
