@@ -27,13 +27,7 @@ func (t *Table) Delete(ctx context.Context, key string) (api.WriteResult, error)
 
 // Apply implements dagkv.Node.Apply.
 func (t *Table) Apply(ctx context.Context, operations []api.Operation) (api.WriteResult, error) {
-	operations, err := t.prepareBatch(ctx, operations)
-	if err != nil {
-		return api.WriteResult{}, err
-	}
-	commitTime, release := t.ReserveVersions(appendLimitedKeys(nil, operations))
-	defer release()
-	write, err := t.writeBatch(ctx, operations, commitTime)
+	write, err := t.commitBatch(ctx, operations)
 	if err != nil {
 		return api.WriteResult{}, err
 	}
@@ -69,8 +63,29 @@ func (t *Table) ApplyWithoutAbsentDeletes(ctx context.Context, operations []api.
 	return nil
 }
 
-func (t *Table) writeBatch(ctx context.Context, operations []api.Operation, commitTime time.Time) (*store.Write, error) {
-	guard := t.NewRaceGuard(ctx)
+// commitBatch repeats a refused write if the versions that an IfVersion stands for have changed since prepareBatch,
+// because a put that has lost to that version does not fail the condition.
+func (t *Table) commitBatch(ctx context.Context, operations []api.Operation) (*store.Write, error) {
+	prepared, err := t.prepareBatch(ctx, operations)
+	if err != nil {
+		return nil, err
+	}
+	commitTime, release := t.ReserveVersions(appendLimitedKeys(nil, prepared))
+	defer release()
+	for guard := t.NewRaceGuard(ctx); ; {
+		write, err := t.writeBatch(ctx, guard, prepared, commitTime)
+		if !errors.Is(err, api.ErrConditionFailed) {
+			return write, err
+		}
+		current, prepareError := t.prepareBatch(ctx, operations)
+		if prepareError != nil || slices.EqualFunc(prepared, current, func(a, b api.Operation) bool { return slices.Equal(a.IfVersions, b.IfVersions) }) {
+			return write, err
+		}
+		prepared = current
+	}
+}
+
+func (t *Table) writeBatch(ctx context.Context, guard *store.RaceGuard, operations []api.Operation, commitTime time.Time) (*store.Write, error) {
 	for i := range operations {
 		if isPatch(&operations[i]) {
 			return t.writePatches(ctx, guard, operations, commitTime)

@@ -12,6 +12,5 @@
 **Other places.** The same holds for a delete, as the winner or as the conditional write.
 
 **Cost.** A read of a key with conflicts also reads the losing values. A watch event still has the winner's own version, so a condition with it fails until the caller reads the key.
-A losing put that merges between the check and the commit fails the condition too.
 
 **Tests.** `cases/documents/conditional_put_misses_patch_that_lost_to_a_put.py`.
