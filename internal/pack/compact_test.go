@@ -117,6 +117,17 @@ func TestSegmentsRestoreTheStoredForm(t *testing.T) {
 	}
 }
 
+// A receiver reserves RawSize bytes before it knows the form of a payload.
+func TestCompactPayloadsHaveNoRawSize(t *testing.T) {
+	for segment := range slices.Chunk(generateEditedPacks(t, 2000, 400, 1), 100) {
+		for _, payload := range encodeSegment(segment) {
+			if rawSize := (&pack.Pack{Payload: payload}).RawSize(); rawSize > pack.MaxCompactRawBytes {
+				t.Fatalf("RawSize = %d for a compact payload of %d bytes, expected at most %d", rawSize, len(payload), pack.MaxCompactRawBytes)
+			}
+		}
+	}
+}
+
 var regenerate = flag.Bool("regenerate", false, "rewrite the fixture of the compact encoding")
 
 // A change of the fixture needs a new segment format in package transfer, and after a release a new protocol version.

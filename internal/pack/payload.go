@@ -154,9 +154,12 @@ func (p *Pack) splitPayload() (payloadSections, error) {
 	return s, reader.Finish()
 }
 
-// RawSize returns the uncompressed size of the payload, without decoding it.
+// RawSize returns the uncompressed size of the payload, without decoding it. It is 0 for a compact payload, and for a malformed one, which fails in DecodeKeys.
 func (p *Pack) RawSize() int {
-	s, _ := p.splitPayload() // A malformed payload fails in DecodeKeys.
+	s, err := p.splitPayload()
+	if err != nil {
+		return 0
+	}
 	return s.numbers.rawSize + s.names.rawSize + s.values.rawSize + len(s.prefixes)
 }
 

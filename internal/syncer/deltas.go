@@ -76,6 +76,7 @@ func (s *Session) suspendPack(now time.Time, m *Message, cause error) {
 	r := s.replica
 	s.deltas.unresolved = m
 	s.deltas.isAwaitingValues.Store(true)
+	m.releaseMemory() // decodeWaitingPacks may wait for the same budget.
 	var request *wire.ValueRequest
 	if errors.Is(cause, pack.ErrMissingBase) {
 		if s.deltas.requested, cause = s.decodeWaitingPacks(now); cause == nil {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
 )
 
@@ -119,7 +120,12 @@ func (p *Process) Stop() error {
 	case <-p.exited:
 		return p.exitError
 	case <-time.After(stopTimeout):
-		p.Kill()
-		return fmt.Errorf("process %d was still running %v after SIGTERM", p.PID(), stopTimeout)
 	}
+	_ = p.command.Process.Signal(syscall.SIGQUIT) // A Go program prints its goroutines and exits. Kill covers a failure.
+	select {
+	case <-p.exited:
+	case <-time.After(stopTimeout):
+		p.Kill()
+	}
+	return fmt.Errorf("process %d was still running %v after SIGTERM; its log ends with its goroutines", p.PID(), stopTimeout)
 }
