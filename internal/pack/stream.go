@@ -193,7 +193,7 @@ func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 		p.Payload = payload
 		if err = d.applyDictionary(reader, mode, p); err == nil {
 			p.YieldIfLarge()
-			releaseValues, err = p.decodeForHashing()
+			releaseValues, err = p.DecodeTemporarily()
 		}
 		incoming.RawSize, incoming.HeldSize = p.RawSize(), p.RawSize()
 	} else if edited, err = d.parseCompact(reader, mode, p, payload); err == nil {

@@ -6,15 +6,15 @@ import (
 )
 
 // valueBuffer holds the values of a full pack. zstd takes its fastest path with room for one more block of 128 KiB.
-type valueBuffer [TargetBytes + 128<<10 + decoderSpareBytes]byte
+type valueBuffer [MaxCompactRawBytes + 128<<10 + decoderSpareBytes]byte
 
 var valueBuffers = sync.Pool{New: func() any { return new(valueBuffer) }}
 
-// decodeForHashing is Decode. A catch-up needs values only to hash them, and they are most of its garbage.
+// DecodeTemporarily is Decode for a caller that needs the values only briefly, as to hash them. They would be most of its garbage.
 // So those of a pack larger than SmallBytes are in a reused buffer, and release leaves that pack with its keys decoded.
-// Resolve calls release before it returns the pack, so no other code sees the buffer.
-func (p *Pack) decodeForHashing() (release func(), err error) {
-	if p.RawSize() <= SmallBytes {
+// No other goroutine may have p until release, unless p has its values already.
+func (p *Pack) DecodeTemporarily() (release func(), err error) {
+	if p.RawSize() <= SmallBytes || p.hasValues {
 		return func() {}, p.Decode()
 	}
 	buffer, _ := valueBuffers.Get().(*valueBuffer)

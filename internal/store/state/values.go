@@ -114,6 +114,11 @@ func (r *valueRun) writeTo(run *index.Run, isLive, isRetained func(key []byte, v
 			for count < len(rest) && rest[count].version == first.version {
 				count++
 			}
+			// Most versions are superseded before their turn. The index then has no value to remove, or to keep.
+			if count == 2 && first.contentSize == 0 && rest[1].contentSize == deadContentSize && !r.hasCarrier {
+				rest = rest[count:]
+				continue
+			}
 			isKept := first.contentSize == 0 && isRetained(userKey, first.version)
 			// A version that has merged after its removal is live until a digest scan, if a checkpoint has separated the two.
 			if last := rest[count-1]; isKept || first.contentSize == 0 && last.contentSize > 0 && first.offset < last.offset && isLive(userKey, last.version) {
@@ -231,20 +236,27 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 			position = min(end, damage.Positions.End)
 			continue
 		}
-		if err == nil {
-			err = source.Decode()
-		}
 		if err != nil {
 			return 0, err
 		}
-		for scannedBytes += source.RawSize(); position < min(end, source.Range().End); position++ {
-			content := &source.Blocks[position-source.First]
-			outcomes, err := d.ReadCarryOutcomes(content, position)
-			if err != nil {
-				return 0, err
-			}
-			run.addBlock(content, &source.Hashes()[position-source.First], position, live, outcomes)
+		packEnd := min(end, source.Range().End)
+		if err := d.addPackValues(source, mergelog.Range{First: position, End: packEnd}, live); err != nil {
+			return 0, err
 		}
+		position, scannedBytes = packEnd, scannedBytes+source.RawSize()
 	}
 	return position, nil
+}
+
+func (d *DB) addPackValues(source *mergelog.Pack, positions mergelog.Range, live *liveSet) error {
+	release, err := source.DecodeTemporarily()
+	defer release()
+	for position := positions.First; position < positions.End && err == nil; position++ {
+		content := &source.Blocks[position-source.First]
+		var outcomes CarryOutcomes
+		if outcomes, err = d.ReadCarryOutcomes(content, position); err == nil {
+			d.values.run.addBlock(content, &source.Hashes()[position-source.First], position, live, outcomes)
+		}
+	}
+	return err
 }
