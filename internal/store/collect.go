@@ -118,7 +118,9 @@ func (s *Store) collectValues(now time.Time, level SpaceLevel) (more bool, err e
 	c.snapshotCount, c.wasAboveLimits = s.View().SnapshotCount, layerset.ExceedsLimits(files)
 	if len(damaged) == 0 {
 		c.damaged.Store(nil)
-		c.searchRetry.Reset()
+		if c.searchRetry.Reset(); s.IsMaintenancePostponed() && !c.wasAboveLimits && !s.layers.HasDroppedFiles() {
+			return false, nil
+		}
 	} else if c.current == nil {
 		if more, err := s.searchDamagedValues(now); more || err != nil {
 			return more, err

@@ -27,8 +27,9 @@ type background struct {
 	cancel                                           context.CancelFunc
 	group                                            sync.WaitGroup
 	// jitter, in [0, 1), keeps replicas, which merge the same writes, from checkpointing or copying values at the same moment.
-	jitter float64
-	merges mergeMeter
+	jitter       float64
+	merges       mergeMeter
+	postponement postponement
 }
 
 // mergeMeter is a leaky bucket of merged bytes, which drains at the least rate of a catch-up. It is safe for concurrent use.
@@ -155,7 +156,7 @@ func (s *Store) startBackground() {
 		if !isCopying {
 			sleep(ctx, maintenanceInterval)
 		}
-		if isCopying = !s.background.merges.isCatchingUp(time.Now()) && ctx.Err() == nil; !isCopying {
+		if isCopying = !s.background.merges.isCatchingUp(time.Now()) && !s.IsMaintenancePostponed() && ctx.Err() == nil; !isCopying {
 			return true, nil
 		}
 		defer s.MeasureSpace()

@@ -59,7 +59,7 @@ func (r *Replica) forgetSuperseded(now time.Time) (more bool) {
 		return false
 	}
 	// A full step takes seconds, for which the merge of layers would wait. A start usually precedes a catch-up.
-	if r.layerClient.GetStatus().IsActive || view.BlockCount > store.ForgetStepKeys && now.Sub(r.startedAt).Abs() < download.SenderReturnTimeout {
+	if r.layerClient.GetStatus().IsActive || r.store.IsMaintenancePostponed() || view.BlockCount > store.ForgetStepKeys && now.Sub(r.startedAt).Abs() < download.SenderReturnTimeout {
 		return false
 	}
 	if !f.isLoaded {

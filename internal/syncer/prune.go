@@ -16,6 +16,8 @@ const (
 	// DefaultRetentionBytes keeps about three hours of the fleet's peak for peers without a relay.
 	DefaultRetentionBytes   = 512 << 20
 	unconfirmedBudgetFactor = 2
+	// postponedExcessDivisor limits how far the log exceeds its budget while pruning waits for a catch-up.
+	postponedExcessDivisor = 8
 	// holeBudgetBytes limits the memory of the holes of a node that prunes by size: about 2,000 holes with one head, or 40 with 100.
 	holeBudgetBytes    = 512 << 10
 	maxPruningAskDelay = time.Minute
@@ -108,7 +110,13 @@ func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, bud
 	if prefix, err := r.store.ProposeHolePrune(budgetFactor * holeBudgetBytes); prefix.End > 0 || err != nil {
 		return prefix, err
 	}
-	return r.store.ProposePrune(int64(budgetFactor) * r.config.RetentionBytes)
+	budgetBytes := int64(budgetFactor) * r.config.RetentionBytes
+	if budgetFactor == 1 && r.store.IsMaintenancePostponed() {
+		if prefix, err := r.store.ProposePrune(budgetBytes + budgetBytes/postponedExcessDivisor); prefix.End == 0 {
+			return prefix, err
+		}
+	}
+	return r.store.ProposePrune(budgetBytes)
 }
 
 // proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.

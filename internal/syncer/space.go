@@ -37,6 +37,8 @@ type spaceState struct {
 	stagedDrop    stagedDrop
 	// hasFinishedPruning says that no file remains of a pruning before the start.
 	hasFinishedPruning bool
+	// behindAt is when needsCoresForCatchUp last found a lag.
+	behindAt time.Time
 }
 
 // refusedChunk describes the last chunk that needed more than byteCount bytes above limit, when the log ended at end.
@@ -110,6 +112,7 @@ func (r *Replica) requestStateForSpace(now time.Time) {
 // maintainSpace does one step of freeing space, and reports whether there is more. It takes the mutex itself.
 func (r *Replica) maintainSpace(ctx context.Context, now time.Time) (more bool) {
 	state := r.measureSpace(now, false)
+	r.store.RecordCatchUp(now, r.needsCoresForCatchUp(now))
 	// The cheapest loss comes first, and a compaction needs the space that pruning frees.
 	steps := []func() (bool, error){r.maintainLog, r.dropExcessFills, func() (bool, error) { return r.store.FreeDeadBytes(ctx, now) }}
 	if state.level >= store.SpaceLow && !state.hasFinishedPruning {

@@ -62,6 +62,11 @@ func (r *Replica) maintainStateDigest(now time.Time) (more bool) {
 	if r.store.GetMigrationError() != nil {
 		return false
 	}
+	// The catch-up makes the digest of this state useless.
+	if r.store.IsMaintenancePostponed() {
+		_ = r.digester.closePin() // The pin was only read.
+		return false
+	}
 	more, err := r.advanceStateDigest(now)
 	if err != nil {
 		r.digester.observedAt = now.Add(time.Minute)
