@@ -135,6 +135,7 @@ type fetch struct {
 	needsLease bool
 	// comparison is the last one of this peer's offer since the start.
 	comparison comparison
+	review     backlogReview
 }
 
 // comparison records whether the peer asked has the blocks of another peer's offer too.

@@ -434,6 +434,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		}
 		s.askAboutHoles()
 		s.endRefusalBackoff(now)
+		s.reviewBacklog(now)
 	}
 	if !now.Before(r.gaps.nextCheck) {
 		r.queryDistantRelay()

@@ -157,6 +157,14 @@ func (s *Session) endRefusalBackoff(now time.Time) {
 	}
 }
 
+// reviewBacklog restarts a fetch that has fallen far behind, since only a new request can be answered with state.
+func (s *Session) reviewBacklog(now time.Time) {
+	r := s.replica
+	if s.offer.hasAnnouncement && s.acceptsSnapshot(now) && !r.layerClient.GetStatus().HasPlan && s.fetch.ReviewBacklog(s.offer.latest.End) {
+		r.logger.Debug("a fetch has fallen behind, and restarts", "peer", s.peer.Name, "lead_blocks", s.fetch.Offer.LeadBlocks)
+	}
+}
+
 // updateDownload advances the download, and suspends the scheduler while anything needs that.
 func (r *Replica) updateDownload(now time.Time) {
 	pausesFetches := r.updateLayers(now)
