@@ -133,6 +133,8 @@ type Download struct {
 	// hasNewFile says that the directory has not been synced since one was opened.
 	hasNewFile bool
 	contexts   map[int]*contextFile
+	// extents describes the chunks that a layerReader has decoded, or is nil.
+	extents *chunkExtents
 
 	inquiry
 	// verifier is nil until the verification has begun with the current target.
@@ -306,9 +308,6 @@ func (d *Download) setTarget(target *Target) error {
 	kept = append(kept, next)
 	p.Passes, p.ListedThrough = kept, nil
 	d.inquiry, d.verifier, d.listedKeys, d.isSaved = inquiry{}, nil, nil, false
-	if !p.IsVerification && d.hasDotless() {
-		d.restartVerification()
-	}
 	return nil
 }
 
@@ -397,6 +396,11 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	if !bytes.Equal(chunk.After, request.After) || !isInside || !continuesKey {
 		d.dropPartialKey() // After a clone, two senders of one target may have different versions of the key.
 		return false, errUnrequested
+	}
+	if request.Keys == nil {
+		if err := d.checkDotlessVersions(chunk); err != nil {
+			return false, err
+		}
 	}
 	finished, err := d.appendChunk(chunk)
 	if err != nil {

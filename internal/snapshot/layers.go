@@ -119,21 +119,51 @@ func (d *Download) compactLayers() error {
 	return err
 }
 
-// layerReader iterates over the versions of one layer.
+// maxExtentBytes limits the memory of a chunkExtents, and extentOverheadBytes is that of an entry without its key.
+const maxExtentBytes, extentOverheadBytes = 2 << 20, 96
+
+// chunkExtents lets a cursor skip the chunks that an earlier one has decoded, as when a verification continues with another sender.
+type chunkExtents struct {
+	fileNumber int
+	// byOffset has the offsets in that file as keys. The chunks of a layer are never overwritten.
+	byOffset  map[int64]chunkExtent
+	byteCount int
+}
+
+type chunkExtent struct {
+	size int64
+	// lastKey is nil for a chunk without versions.
+	lastKey []byte
+}
+
+func (e *chunkExtents) addChunk(offset, size int64, versions []store.SnapshotVersion) {
+	if _, isKnown := e.byOffset[offset]; isKnown || e.byteCount >= maxExtentBytes {
+		return
+	}
+	extent := chunkExtent{size: size}
+	if len(versions) > 0 {
+		extent.lastKey = bytes.Clone(versions[len(versions)-1].Key)
+	}
+	e.byOffset[offset], e.byteCount = extent, e.byteCount+len(extent.lastKey)+extentOverheadBytes
+}
+
+// layerReader iterates over the versions of one layer, which occupies the file from its first offset up to end.
 type layerReader struct {
-	file     *io.SectionReader
-	offset   int64
-	versions []store.SnapshotVersion
+	file        io.ReaderAt
+	offset, end int64
+	extents     *chunkExtents
+	versions    []store.SnapshotVersion
 }
 
 // fill leaves versions empty only at the end of the layer.
 func (l *layerReader) fill() error {
-	for len(l.versions) == 0 && l.offset < l.file.Size() {
+	for len(l.versions) == 0 && l.offset < l.end {
 		var size [4]byte
-		_, err := io.ReadFull(l.file, size[:])
+		record := io.NewSectionReader(l.file, l.offset, l.end-l.offset)
+		_, err := io.ReadFull(record, size[:])
 		encoded := make([]byte, min(binary.LittleEndian.Uint32(size[:]), 2*maxChunkRawBytes))
 		if err == nil {
-			_, err = io.ReadFull(l.file, encoded)
+			_, err = io.ReadFull(record, encoded)
 		}
 		if err != nil && !isEnd(err) {
 			return classifyReadError(err)
@@ -145,7 +175,9 @@ func (l *layerReader) fill() error {
 		if err != nil {
 			return fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // The cause must not pass for a peer's malformed message.
 		}
-		l.offset, l.versions = l.offset+int64(len(size)+len(encoded)), chunk.Versions
+		recordSize := int64(len(size) + len(encoded))
+		l.extents.addChunk(l.offset, recordSize, chunk.Versions)
+		l.offset, l.versions = l.offset+recordSize, chunk.Versions
 	}
 	return nil
 }
@@ -153,6 +185,13 @@ func (l *layerReader) fill() error {
 // skipBelow drops the versions that precede bound, and returns the next one, or nil.
 func (l *layerReader) skipBelow(bound store.SnapshotVersion) (*store.SnapshotVersion, error) {
 	for {
+		for len(l.versions) == 0 && l.offset < l.end {
+			extent, isKnown := l.extents.byOffset[l.offset]
+			if !isKnown || bytes.Compare(extent.lastKey, bound.Key) >= 0 {
+				break
+			}
+			l.offset += extent.size
+		}
 		if err := l.fill(); err != nil || len(l.versions) == 0 {
 			return nil, err
 		}
@@ -174,13 +213,16 @@ type layerCursor struct {
 
 func (d *Download) openLayers() (*layerCursor, error) {
 	cursor := &layerCursor{fileNumber: d.progress.ChunksFile, readers: make([]layerReader, len(d.progress.Layers))}
+	if d.extents == nil || d.extents.fileNumber != cursor.fileNumber {
+		d.extents = &chunkExtents{fileNumber: cursor.fileNumber, byOffset: make(map[int64]chunkExtent)}
+	}
 	var offset int64
 	for i, size := range d.progress.Layers {
 		file, err := d.openFile(cursor.fileNumber)
 		if err != nil {
 			return nil, err
 		}
-		cursor.readers[i].file, offset = io.NewSectionReader(file, offset, size), offset+size
+		cursor.readers[i], offset = layerReader{file: file, offset: offset, end: offset + size, extents: d.extents}, offset+size
 	}
 	return cursor, nil
 }

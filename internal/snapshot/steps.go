@@ -332,6 +332,7 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 			return nil, err
 		} else if isMerged {
 			d.progress.Ranges, d.isSaved = []keyRange{{Pass: p.Number}}, false
+			d.restartDotlessVerification()
 			return nil, nil
 		}
 	}
@@ -352,6 +353,7 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 	var err error
 	if (needsFilter || p.NeedsFilter) && (view.End > 0 || next.Pass != 0) {
 		d.progress.IsUnproven = true
+		d.restartDotlessVerification()
 		request.Filter, err = d.makeFilter(findEntry)
 	}
 	// The keys that a check requests would follow greater ones.

@@ -70,7 +70,7 @@ func (v *verifier) selectListedRanges(request *Request) {
 // needsVerification reports whether the download may omit keys that the installation needs.
 func (d *Download) needsVerification() bool {
 	p, isEmpty := &d.progress, d.destination.View().End == 0
-	omitsDotless := d.hasDotless() && (!isEmpty || p.HasEarlierTargets)
+	omitsDotless := d.hasDotless() && !isEmpty
 	return p.IsVerification || !defect.IsEnabled(defect.NoRangeDigests) && (p.IsUnproven || p.OmitsMarkers && !isEmpty || omitsDotless)
 }
 
@@ -89,6 +89,40 @@ func (d *Download) restartVerification() {
 	p := &d.progress
 	p.IsVerified, p.HasVerifiedEarlierTarget, p.VerifiedThrough, p.VerifiedEnd = false, false, nil, d.destination.View().End
 	d.verifier, d.isSaved, d.purgeCheckedThrough, d.isPurgeChecked = nil, false, nil, false
+}
+
+// A verification outlasts a change of the target, since the finished ranges are brought up to date by a difference to their old target.
+// The sender finds that by hash, so it includes the new versions with the zero dot. The next two functions have the exceptions.
+
+// restartDotlessVerification precedes a step that selects keys by counts, which cover every version with the zero dot.
+func (d *Download) restartDotlessVerification() {
+	if d.hasDotless() {
+		d.restartVerification()
+	}
+}
+
+// checkDotlessVersions restarts the verification for a chunk of a later target that lacks the content of a version with the zero dot,
+// or that replaces a verified key and lacks the name of such a local version.
+func (d *Download) checkDotlessVersions(chunk *Chunk) error {
+	p, hasLocalDotless := &d.progress, d.destination.View().HasDotless()
+	if !p.HasEarlierTargets || !d.hasDotless() {
+		return nil
+	}
+	for _, version := range chunk.Versions {
+		isIncomplete := version.Dot.IsLegacy() && version.Content == nil && !version.IsMarker()
+		isVerified := p.IsVerified || bytes.Compare(version.Key, p.VerifiedThrough) <= 0
+		if !isIncomplete && isVerified && hasLocalDotless && version.Names != nil && version.Names.Floor != (store.Name{}) {
+			local, err := d.destination.FindVersions(version.Key)
+			if err != nil {
+				return err
+			}
+			isIncomplete = (&expectedKey{local: local, names: *version.Names}).needsOlderNames()
+		}
+		if p.IsUnproven = p.IsUnproven || isIncomplete; isIncomplete && isVerified {
+			d.restartVerification()
+		}
+	}
+	return nil
 }
 
 // verifyKeys returns the next request of the verification. The keys that it has queued are downloaded by then.
