@@ -32,7 +32,7 @@ type Step uint8
 const (
 	// StepNone has no sender, and may have chunks.
 	StepNone Step = iota
-	// StepWaiting lets the fetches drain before an exclusive download.
+	// StepWaiting lets the fetches drain before an exclusive download. A complete one first awaits its carried blocks.
 	StepWaiting
 	// StepOpening waits for the target.
 	StepOpening
@@ -101,6 +101,8 @@ type Host interface {
 	PrefersBlocks() bool
 	// IsDrained reports whether no block can merge any more while the fetches are paused.
 	IsDrained(now time.Time) bool
+	// AwaitCarriedBlocks reports whether blocks that travel with a complete download are still being fetched.
+	AwaitCarriedBlocks(now time.Time) bool
 	// StartInstallation reports whether it has. Finish, PostponeInstallation, RetryExclusively or RecordFailure then follows.
 	StartInstallation(now time.Time) bool
 }
@@ -136,11 +138,16 @@ type Client struct {
 	sender  Peer
 	purpose Purpose
 	// isExclusive says that the fetches are paused before the download is complete.
-	isExclusive  bool
+	isExclusive bool
+	// needsPause says that a download is complete, and has yet to be compared with the target while the fetches are paused.
+	needsPause   bool
+	pauses       pauseBackoff
 	lastProgress time.Time
 	// senderName is the peer whose state is needed, or empty. It was last heard from at senderHeardAt.
 	senderName    string
 	senderHeardAt time.Time
+	// chosenAt is when a request last changed senderName.
+	chosenAt time.Time
 	// refusedSince is the time of the first refusal since the last chunk of keys, or zero.
 	refusedSince time.Time
 	// deferredSince is when preferTargetHolder first deferred a sender since the last reply of any, or zero.
@@ -190,6 +197,9 @@ func (c *Client) AwaitsSender(now time.Time) bool {
 // Two senders on short connections would otherwise alternate, and each would repeat the questions about its own target.
 func (c *Client) Request(now time.Time, name string, purpose Purpose) {
 	if c.step == StepNone && (name == c.senderName || !c.AwaitsSender(now) || !c.host.HasTarget()) {
+		if name != c.senderName {
+			c.chosenAt = now
+		}
 		c.senderName, c.senderHeardAt, c.purpose = name, now, purpose
 	}
 }
@@ -207,17 +217,20 @@ func (c *Client) Update(now time.Time) (pausesFetches bool) {
 			c.sender, pausesFetches = c.preferTargetHolder(now, c.sender)
 		}
 		if c.sender != nil {
-			c.step, c.isExclusive = StepWaiting, c.purpose == PurposeCatchUp && !c.host.PrefersBlocks()
+			c.step, c.needsPause, c.isExclusive = StepWaiting, false, c.purpose == PurposeCatchUp && !c.host.PrefersBlocks()
 		}
 	}
 	switch c.step {
 	case StepWaiting:
-		if !c.isExclusive || c.host.IsDrained(now) {
-			c.step, c.lastProgress = StepOpening, now
+		if c.needsPause {
+			c.startPause(now)
+		}
+		if !c.needsPause && (!c.isExclusive || c.host.IsDrained(now)) {
+			c.step, c.lastProgress, c.pauses.openedAt = StepOpening, now, now
 			c.sender.SendOpen()
 		}
 	case StepOpening, StepStreaming, StepAsking:
-		if c.lastProgress.IsZero() {
+		if c.limitPause(now); c.lastProgress.IsZero() {
 			c.lastProgress = now
 		} else if now.Sub(c.lastProgress) > c.sender.GetReplyTimeout(now) {
 			c.sender.Abort(errNoProgress)
@@ -283,7 +296,7 @@ func (c *Client) StartWork(peer Peer, expected Step) (isExclusive, isExpected bo
 func (c *Client) FinishWork(now time.Time, next Step) {
 	// The blocks that have merged during the download are compared with the target once no more can.
 	if next == StepDraining && !c.isExclusive {
-		next, c.isExclusive = StepWaiting, true
+		next, c.needsPause = StepWaiting, true
 	}
 	// The work may have taken any time, so the timeout starts at the next Update.
 	c.step, c.lastProgress, c.senderName, c.senderHeardAt = next, time.Time{}, c.sender.GetName(), now
@@ -349,7 +362,7 @@ func (c *Client) PostponeInstallation() { c.step = StepDraining }
 func (c *Client) Finish() {
 	c.Leave()
 	c.ResetBackoffs()
-	c.selector, c.chosenName = selection.Selector{}, ""
+	c.selector, c.chosenName, c.pauses = selection.Selector{}, "", pauseBackoff{}
 	for peer := range c.host.ListPeers() {
 		peer.GetRefusals().needsNewFetch = false
 	}

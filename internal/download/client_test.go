@@ -54,12 +54,13 @@ func (h testHost) ListPeers() iter.Seq[Peer] {
 	}
 }
 
-func (testHost) HasTarget() bool                  { return false }
-func (testHost) GetProgress() Progress            { return Progress{} }
-func (testHost) AllowsDownload() bool             { return true }
-func (testHost) PrefersBlocks() bool              { return false }
-func (testHost) IsDrained(time.Time) bool         { return true }
-func (testHost) StartInstallation(time.Time) bool { return true }
+func (testHost) HasTarget() bool                   { return false }
+func (testHost) GetProgress() Progress             { return Progress{} }
+func (testHost) AllowsDownload() bool              { return true }
+func (testHost) PrefersBlocks() bool               { return false }
+func (testHost) IsDrained(time.Time) bool          { return true }
+func (testHost) AwaitCarriedBlocks(time.Time) bool { return false }
+func (testHost) StartInstallation(time.Time) bool  { return true }
 
 func TestDownloadForAGapPausesTheFetchesOnlyOnceItIsComplete(t *testing.T) {
 	peer, now := &testPeer{name: "a"}, time.Unix(1000, 0)

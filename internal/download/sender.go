@@ -11,7 +11,10 @@ import (
 // MeasurementPeriod is the selection.Sender.Period of a download. It covers the questions about a new target, and the sender's first scan.
 const MeasurementPeriod = backoff.ConvergenceTime / 6
 
-var errSenderReplaced = errors.New("the snapshot download continues from another peer")
+var (
+	errSenderReplaced = errors.New("the snapshot download continues from another peer")
+	errSliceEnded     = errors.New("the snapshot download is suspended for the state of another peer")
+)
 
 // ReviewSender moves the download to the peer that package selection chooses, if any, and reports whether it has.
 // The chunks are kept, so a change costs one chunk in transfer and the new sender's pass over the finished keys.
@@ -42,4 +45,19 @@ func (c *Client) ReviewSender(now time.Time) bool {
 	c.chosenName = next
 	c.Request(now, next, c.purpose)
 	return true
+}
+
+// MeasureSlice returns how long the sender has had the download, over all its connections. It is 0 unless EndSlice may follow.
+func (c *Client) MeasureSlice(now time.Time) time.Duration {
+	if !c.step.awaitsReply() || c.isExclusive {
+		return 0
+	}
+	return now.Sub(c.chosenAt)
+}
+
+// EndSlice leaves the sender for the download of another state.
+func (c *Client) EndSlice() {
+	c.sender.Abort(errSliceEnded)
+	c.Leave()
+	c.pauses, c.takeovers = pauseBackoff{}, takeoverBackoff{}
 }

@@ -39,20 +39,24 @@ func (r *Replica) crossGaps(now time.Time) {
 	}
 	var best *Session
 	for _, s := range r.sessions {
-		if (best == nil || s.peer.IsRelay && !best.peer.IsRelay) && s.isStateNeeded(now) {
+		if (best == nil || s.precedesForState(best)) && s.isStateNeeded(now) {
 			best = s
 		}
 	}
-	if best == nil {
-		return
+	if best != nil {
+		best.requestGapState(now)
 	}
-	purpose := download.PurposeCatchUp
-	if len(best.gaps.pruned) == 0 {
+}
+
+// requestGapState requests the state of a peer for which the rule holds.
+func (s *Session) requestGapState(now time.Time) {
+	r, purpose := s.replica, download.PurposeCatchUp
+	if len(s.gaps.pruned) == 0 {
 		purpose = download.PurposeGap
-		r.gaps.unreadable = slices.Clone(best.gaps.reported)
+		r.gaps.unreadable = slices.Clone(s.gaps.reported)
 	}
-	best.requestState(now, purpose)
-	r.gaps.hasWaited = purpose == download.PurposeGap || best.offer.latest.HasWaited || best.getHoleGracePeriod() > 0
+	s.requestState(now, purpose)
+	r.gaps.hasWaited = purpose == download.PurposeGap || s.offer.latest.HasWaited || s.getHoleGracePeriod() > 0
 }
 
 // isStateNeeded reports whether the rule holds for the peer, and the peer may be asked for its state.

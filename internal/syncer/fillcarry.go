@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -16,6 +17,10 @@ import (
 // The newest of them arrive before the installation, since the two tablets may part as soon as the state is visible.
 // The rest follow it, whenever that tablet is connected.
 const maxCarriedBytes = 1 << 20
+
+// A relay fetches them before it pauses its other fetches. It sends requests for carryTimeout, and awaits the last reply for as long again.
+// A pass that finds a new target within the pause has only pausedCarryTimeout for each.
+const carryTimeout, pausedCarryTimeout = blockGracePeriod, time.Second
 
 // carriedBlocks are the blocks that come with the state of one tablet. Replica.mutex guards it.
 type carriedBlocks struct {
@@ -27,6 +32,9 @@ type carriedBlocks struct {
 	missing   []block.Link
 	// remainingCount estimates the blocks of the hole that are not in packs.
 	remainingCount uint64
+	// On a relay, no request follows requestDeadline, and no reply is awaited after replyDeadline. The packs belong to the target targetDigest.
+	requestDeadline, replyDeadline time.Time
+	targetDigest                   block.ID
 	// hole is that of the installation, once it has one.
 	hole store.Range
 }
@@ -39,12 +47,28 @@ func (s *Session) listCarriedHeads(heads []block.Link) []block.Link {
 	return slices.DeleteFunc(slices.Clone(heads), func(head block.Link) bool { return s.replica.isMerged(head.Ref()) })
 }
 
-// startCarrying takes a result of listCarriedHeads, for a download of a history with blockCount blocks.
-func (s *Session) startCarrying(heads []block.Link, blockCount uint64) {
+// startCarrying takes a result of listCarriedHeads, after each pass that completes the download of target.
+func (s *Session) startCarrying(now time.Time, heads []block.Link, target *snapshot.Target, isExclusive bool) {
 	r := s.replica
-	if r.fill.carried = (carriedBlocks{}); len(heads) > 0 {
-		r.fill.carried = carriedBlocks{senderName: s.peer.Name, missing: heads}
-		r.fill.carried.remainingCount = blockCount - min(blockCount, r.store.View().BlockCount)
+	previous, isLimited := r.fill.carried, downloadHost{r}.PrefersBlocks()
+	hasStarted := previous.senderName == s.peer.Name && !previous.requestDeadline.IsZero()
+	if !isExclusive && (!isLimited || len(heads) == 0) || hasStarted && previous.targetDigest == target.Digest {
+		return
+	}
+	if r.fill.carried = (carriedBlocks{}); len(heads) == 0 {
+		return
+	}
+	carried := &r.fill.carried
+	carried.senderName, carried.missing, carried.targetDigest = s.peer.Name, heads, target.Digest
+	carried.remainingCount = target.BlockCount - min(target.BlockCount, r.store.View().BlockCount)
+	switch {
+	case !isLimited:
+	case isExclusive:
+		carried.requestDeadline, carried.replyDeadline = now.Add(pausedCarryTimeout), now.Add(2*pausedCarryTimeout)
+	case hasStarted: // Connections shorter than carryTimeout would otherwise never reach the installation.
+		carried.requestDeadline, carried.replyDeadline = previous.requestDeadline, previous.replyDeadline
+	default:
+		carried.requestDeadline, carried.replyDeadline = now.Add(carryTimeout), now.Add(2*carryTimeout)
 	}
 }
 
@@ -52,8 +76,9 @@ func (s *Session) startCarrying(heads []block.Link, blockCount uint64) {
 func (r *Replica) awaitCarriedBlocks(now time.Time) (isAwaited bool) {
 	carried := &r.fill.carried
 	s := r.sessionsByName[carried.senderName]
-	if s == nil || s.hasFailed || !s.hasHello || s.fill.open != nil {
-		return s != nil && s.isFillAwaited(now)
+	isOverdue := func(deadline time.Time) bool { return !carried.requestDeadline.IsZero() && !now.Before(deadline) }
+	if s == nil || s.hasFailed || !s.hasHello || s.fill.open != nil || isOverdue(carried.requestDeadline) {
+		return s != nil && s.isFillAwaited(now) && !isOverdue(carried.replyDeadline)
 	}
 	ids := s.listUnrefused(carried.missing)
 	if len(ids) == 0 || int64(carried.byteCount) >= min(maxCarriedBytes, cmp.Or(r.config.RetentionBytes, maxCarriedBytes)) {

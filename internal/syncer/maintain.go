@@ -40,6 +40,7 @@ func (r *Replica) maintainStore(ctx context.Context, now time.Time) (more bool) 
 		return hasDiskWork
 	}
 	r.updateDiskForecast(now)
+	r.discardSuspendedDownloads(now)
 	hasDiskWork = r.maintainErasure(ctx, now) || hasDiskWork
 	if step == download.StepNone {
 		r.discardUnneededDownload(now)

@@ -57,7 +57,7 @@ func (r *Replica) TransferReadiness(rebuilt *store.Store) error {
 
 func (r *Replica) acknowledgeRebuild(rebuilt *store.Store, state store.Setting) error {
 	// A snapshot download omits what the old log had, so a power loss must not bring it back.
-	err := r.config.FS.RemoveAll(r.getDownloadDirectory())
+	err := r.removeSavedDownloads()
 	if err == nil {
 		err = fileutil.SyncDirectory(r.config.FS, r.config.Directory)
 	}

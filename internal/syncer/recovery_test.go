@@ -45,9 +45,9 @@ func TestPowerLossAfterARebuildDoesNotRestoreADownload(t *testing.T) {
 	tablet.close()
 	tablet.fs = disk
 	tablet.open()
-	requireNoError(t, fileutil.MakeDirectory(disk, tablet.getDownloadDirectory()))
+	requireNoError(t, fileutil.MakeDirectory(disk, tablet.getDownloadDirectory(0)))
 	tablet.restartWithRebuild()
-	if _, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat(tablet.getDownloadDirectory()); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat(tablet.getDownloadDirectory(0)); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("Stat of the download directory = %v, expected fs.ErrNotExist", err)
 	}
 }

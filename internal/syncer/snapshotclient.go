@@ -77,6 +77,10 @@ func (h downloadHost) IsDrained(now time.Time) bool {
 	return h.scheduler.IsDrained(now) && !h.store.View().IsSweeping
 }
 
+func (h downloadHost) AwaitCarriedBlocks(now time.Time) bool {
+	return h.PrefersBlocks() && h.awaitCarriedBlocks(now)
+}
+
 func (h downloadHost) StartInstallation(now time.Time) bool {
 	if h.awaitCarriedBlocks(now) || !h.IsDrained(now) || len(h.store.ListUndecided()) > 0 {
 		return false
@@ -94,12 +98,16 @@ func (p downloadPeer) IsUpstream() bool                       { return p.Session
 func (p downloadPeer) HasFailed() bool                        { return p.hasFailed }
 func (p downloadPeer) GetRefusals() *download.Refusals        { return &p.snapshot.refusals }
 func (p downloadPeer) CanSend(now time.Time) bool             { return p.canSendSnapshot(now) }
-func (p downloadPeer) IsStateNeeded(now time.Time) bool       { return p.isStateNeeded(now) }
 func (p downloadPeer) OffersOptionalState(now time.Time) bool { return p.acceptsSnapshot(now) }
 func (p downloadPeer) GetBlockCount() uint64                  { return p.offer.latest.End }
 func (p downloadPeer) SendOpen()                              { p.sendSnapshotOpen(false) }
 func (p downloadPeer) SendClose()                             { p.queue(&wire.SnapshotClose{}) }
 func (p downloadPeer) Abort(cause error)                      { p.abort(cause) }
+
+// IsStateNeeded is false for a peer that would replace the sender's chunks, and gets a download of its own instead.
+func (p downloadPeer) IsStateNeeded(now time.Time) bool {
+	return p.isStateNeeded(now) && !p.needsOwnSlice()
+}
 
 func (p downloadPeer) GetReplyTimeout(now time.Time) time.Duration {
 	return schedule.StopTimeout + p.edge.GetReplyDelay(now)
@@ -173,17 +181,13 @@ func (r *Replica) updateDownload(now time.Time) {
 }
 
 func (r *Replica) reviewSender(now time.Time) {
-	if previous := r.snapshotClient.GetSenderName(); r.snapshotClient.ReviewSender(now) {
+	if previous := r.snapshotClient.GetSenderName(); !r.reviewSlice(now) && r.snapshotClient.ReviewSender(now) {
 		r.logger.Info("a snapshot is slow, and continues from another peer", "peer", previous, "next_peer", r.snapshotClient.GetSenderName())
 	}
 }
 
 func (s *Session) sendSnapshotOpen(needsTarget bool) {
-	r := s.replica
-	var request wire.SnapshotOpen
-	if r.snapshotFiles.verifiedName == s.getVerifiedName() {
-		request = r.snapshotFiles.resume
-	}
+	r, request := s.replica, s.selectDownload()
 	request.End, request.Partials, request.NeedsTarget = r.store.View().BlockCount, r.partials.List(s.peer.Name), needsTarget
 	if request.IsVerification = r.isVerifying(); !request.IsVerification {
 		request.MaxBytes = r.limitState()

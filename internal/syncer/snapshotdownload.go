@@ -3,7 +3,6 @@ package syncer
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,24 +46,17 @@ type snapshotFiles struct {
 	permille atomic.Uint64
 	// permilleBytes was savedBytes when that arrived. Replica.mutex guards it.
 	permilleBytes int64
+
+	downloadSlices
 }
 
 // transition is the part of a step that runs under Replica.mutex.
 type transition func()
 
-func (r *Replica) getDownloadDirectory() string {
-	return r.config.FS.PathJoin(r.config.Directory, "snapshot")
-}
-
 // resumeDownload opens the saved download, and awaits its sender as after a cut.
 func (r *Replica) resumeDownload(now time.Time) error {
-	saved, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r.config.FS.RemoveAll(r.getDownloadDirectory())
-	}
-	if err == nil {
-		f := &r.snapshotFiles
-		f.download = saved
+	f, err := &r.snapshotFiles, r.openLargestDownload()
+	if saved := f.download; saved != nil {
 		f.savedBytes.Store(saved.Size())
 		f.describeTarget()
 		if r.acceptsOptionalState() {
@@ -116,10 +108,17 @@ func (s *Session) advanceDownload(now time.Time, expectedStep download.Step, wor
 	if !isExpected {
 		return errUnrequestedSnapshot
 	}
+	var next transition
+	var err error
+	if expectedStep == download.StepOpening {
+		err = s.switchDownload(now)
+	}
 	if f.download != nil {
 		f.download.SetSenderName(senderName)
 	}
-	next, err := work(isExclusive)
+	if err == nil {
+		next, err = work(isExclusive)
+	}
 	if errors.Is(err, snapshot.ErrDamaged) {
 		f.discard()
 	}
@@ -217,10 +216,11 @@ func (s *Session) startDownload(verifiedName string, target *snapshot.Target) (e
 		start = snapshot.Start
 		r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "merged_blocks", r.store.View().BlockCount, "peer_blocks", target.BlockCount)
 	}
-	f.download, err = start(r.config.FS, r.getDownloadDirectory(), r.store)
+	f.download, err = start(r.config.FS, r.getDownloadDirectory(f.directoryNumber), r.store)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	f.verifiedName = verifiedName
+	r.fill.carried.requestDeadline = time.Time{}
 	return err
 }
 
@@ -275,9 +275,8 @@ func (s *Session) continueDownload(now time.Time, isExclusive bool) (transition,
 			r.snapshotClient.Leave()
 			r.finishVerification(now, s.peer.Name, baseEnd, *step.Unchanged)
 		case step.IsComplete:
-			if r.snapshotClient.FinishWork(now, download.StepDraining); isExclusive {
-				s.startCarrying(carriedHeads, target.BlockCount)
-			}
+			r.snapshotClient.FinishWork(now, download.StepDraining)
+			s.startCarrying(now, carriedHeads, &target, isExclusive)
 		case step.NeedsReopening:
 			r.snapshotClient.FinishWork(now, download.StepOpening)
 			s.sendSnapshotOpen(true)
