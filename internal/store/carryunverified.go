@@ -53,6 +53,9 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 			if err := s.requireSpace(localCopyCount*int64(carrier.Size()), SpaceCritical); err != nil {
 				return err
 			}
+			if s.isFalselyPurgeable(carrier.GetVersion(0, nil), carrier.Origin.Dot) {
+				carrier.Origin.Dot = block.Dot{}
+			}
 			return s.withGeneration(generation, func() error { return s.commitAboveHeads(carrier) })
 		})
 	}
@@ -67,25 +70,32 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 }
 
 // repeatMerged commits carriers of merged blocks. No count would stop one whose original is lost or has no dot from adding a version
-// that is purged, or whose name is forgotten. So such an operation only removes what it supersedes. The caller holds commitMutex.
+// that is purged, or whose name is forgotten. So such an operation only removes what it supersedes.
+// A live version for which isFalselyPurgeable holds gets no origin dot. The caller holds commitMutex.
 func (s *Store) repeatMerged(carriers []*block.Block) error {
 	var selected []*block.Block
 	for _, carrier := range carriers {
-		adding, removing := *carrier, *carrier
-		adding.Operations, removing.Operations = nil, nil
+		adding, removing, dotless := *carrier, *carrier, *carrier
+		adding.Operations, removing.Operations, dotless.Operations = nil, nil, nil
+		dotless.Origin = &block.Origin{HashPrefix: carrier.Origin.HashPrefix}
 		removing.Origin = &block.Origin{HashPrefix: carrier.Origin.HashPrefix, IsAncestor: true}
 		for i, operation := range carrier.Operations {
-			part := &adding
-			if !s.countsDot(carrier.Origin.Dot) {
-				if live, err := s.state.FindCommittedVersions(operation.Key); err != nil {
+			part, version := &adding, carrier.GetVersion(i, nil)
+			isCounted, isFalselyPurgeable := s.countsDot(carrier.Origin.Dot), s.isFalselyPurgeable(version, carrier.Origin.Dot)
+			if !isCounted || isFalselyPurgeable {
+				live, err := s.state.FindCommittedVersions(operation.Key)
+				switch isLive := hasVersion(live, version); {
+				case err != nil:
 					return err
-				} else if !hasVersion(live, carrier.GetVersion(i, nil)) {
+				case isLive && isFalselyPurgeable:
+					part = &dotless
+				case !isLive && !isCounted:
 					part = &removing
 				}
 			}
 			part.Operations = append(part.Operations, operation)
 		}
-		selected = append(selected, slices.DeleteFunc([]*block.Block{&removing, &adding}, func(part *block.Block) bool { return len(part.Operations) == 0 })...)
+		selected = append(selected, slices.DeleteFunc([]*block.Block{&removing, &adding, &dotless}, func(part *block.Block) bool { return len(part.Operations) == 0 })...)
 	}
 	return s.commitAboveHeads(selected...)
 }

@@ -121,8 +121,14 @@ func (in *Installation) hasMergedRemotely(held Entry, dot block.Dot) bool {
 }
 
 // isDeniedRemotely is joinSide.lacksVersion of the peer, by its answers in Forks. It has confirmed the base by hash.
+// A pruned peer gives no answers, so only the hashes of this device's own blocks can refute its count.
 func (in *Installation) isDeniedRemotely(held Entry) bool {
 	ref, ok := MakeVersionRef(held)
+	if ok && !in.KnowsEveryBlock {
+		isRefuted, err := in.isOwnCountRefuted(held.Version, ref.Dot)
+		in.keys.lookupError = cmp.Or(in.keys.lookupError, err)
+		return isRefuted
+	}
 	return ok && in.KnowsEveryBlock && held.Position >= in.BaseEnd && !in.hasMergedRemotely(held, ref.Dot)
 }
 

@@ -46,6 +46,7 @@ type ownBlocks struct {
 	lacksStagedCopies bool
 	// heldRereads spaces the reads of held segments. Store.carryMutex guards it.
 	heldRereads recovery.RereadSchedule
+	clones      ownClones
 }
 
 // unmergedRun is a run whose last block is not known to be merged.

@@ -31,7 +31,7 @@ func TestSnapshotRemovesAWinnerOnlyBelowTheTimeLimitOfANewClaim(t *testing.T) {
 			write := &Write{Author: "tablet", Now: time.UnixMilli(valueTime), Operations: []Operation{{Key: key, Value: []byte("value")}}}
 			requireNoError(t, s.Write(&Write{Author: "founder", Now: time.UnixMilli(1)}, write))
 			snapshot := Snapshot{Genesis: s.View().Genesis, Heads: []block.Link{{Hash: block.Hash{1}, Dot: purge}}, OmitsMarkers: !hasMarker}
-			snapshot.Context = testContext{purge.Writer: causal.NewEntry(purge, 1, 0), write.Dot.Writer: causal.NewEntry(write.Dot, 2, 0)}
+			snapshot.Context = testContext{purge.Writer: causal.NewEntry(purge, 1, 0), write.Dot.Writer: causal.NewEntry(write.Dot, write.Hash.ID().HashPrefix(), 0)}
 			for dot, limit := range map[block.Dot]uint64{purge: test.newLimit, write.Dot: test.countedLimit} {
 				if limit > 0 {
 					snapshot.Purges.Claims = snapshot.Purges.Claims.Add(purgeproof.Claim{Dot: dot, TimeLimit: limit})

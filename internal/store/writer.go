@@ -27,6 +27,7 @@ func (s *Store) chooseWriter(now time.Time) error {
 func (s *Store) drawWriter(creationTime time.Time) {
 	s.lastLocal = block.Link{Dot: block.Dot{Writer: block.NewWriter(creationTime, s.options.Random()).MarkUnraisedTimes()}}
 	s.localWriter.Store(uint64(s.lastLocal.Dot.Writer))
+	s.own.clones.addDrawnWriter(s.lastLocal.Dot.Writer)
 }
 
 // ObserveClock makes the next write draw a new writer if the wall clock has jumped since the last call. A virtual machine

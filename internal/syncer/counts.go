@@ -107,7 +107,11 @@ func (s *Session) sendPendingCounts(now time.Time, view *store.View) {
 	}
 	if c.pending = nil; !slices.Equal(counts, c.sent) {
 		c.sent, c.sentAt = counts, now
-		s.queue(&wire.Counts{Entries: counts})
+		message := &wire.Counts{Entries: counts}
+		if view.Purges.Exist() && !view.KnowsEveryBlock() {
+			message.PurgeTimeLimit = view.Purges.Claims.GetTimeLimit()
+		}
+		s.queue(message)
 	}
 }
 

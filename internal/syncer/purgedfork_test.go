@@ -1,11 +1,14 @@
 package syncer
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/journal"
 	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -220,5 +223,85 @@ func TestPurgedValueStaysAbsentAfterAFork(t *testing.T) {
 	network.connect(tablet, clone)
 	if network.maintainFor(time.Minute); tablet.hasKey("deleted") || !tablet.hasKey("short/1") {
 		t.Error("the tablet has the purged key again, or lacks the other branch")
+	}
+}
+
+// startClonedAuthor returns a tablet with two unsent writes, and a pruned relay that counts cloneCount blocks of a clone of that tablet.
+// The relay has purged a later tombstone and collected its marker, and no live version shows the fork.
+func startClonedAuthor(network *testNetwork, cloneCount int) (author, relay *testNode) {
+	relay, author, clone := network.addNode("relay", true), network.addAuthor(), network.addNode("clone", false)
+	clone.writeAsClone("purged", cloneCount)
+	author.writeAsClone("unsent", 2)
+	relay.copyLog(clone)
+	for index := range cloneCount {
+		relay.purgeKey(fmt.Sprint("purged/", index))
+	}
+	relay.collectPurge()
+	return author, relay
+}
+
+// takeStateBeforeCarrying merges the state of relay while every carry of the unverifiable blocks is postponed, as on a full disk.
+func (n *testNode) takeStateBeforeCarrying(relay *testNode) {
+	network := n.network
+	link := network.connect(n, relay)
+	var postponed journal.Span
+	network.runUntil(time.Minute, "the state is installed", func() bool {
+		postponed, n.upload.unverifiable = cmp.Or(n.upload.unverifiable, postponed), journal.Span{}
+		n.Maintain(network.t.Context(), network.now)
+		return n.store.View().SnapshotCount > 0
+	})
+	link.close(nil)
+	n.upload.unverifiable = postponed
+}
+
+func TestPurgeOfAPrunedRelayRemovesNoUnsentWriteOfAClone(t *testing.T) {
+	t.Parallel()
+	for _, cloneCount := range []int{1, 2, 5} {
+		for name, prepare := range map[string]func(author, relay *testNode){
+			"the upload is first":      func(author, _ *testNode) { author.snapshotClient.RecordFailure(author.network.now.Add(time.Minute)) },
+			"the state merge is first": (*testNode).takeStateBeforeCarrying,
+			"both start together":      func(_, _ *testNode) {},
+		} {
+			t.Run(fmt.Sprintf("%d blocks of the clone, %s", cloneCount, name), func(t *testing.T) {
+				network := newTestNetwork(t)
+				author, relay := startClonedAuthor(network, cloneCount)
+				prepare(author, relay)
+				requireWrites := func(node *testNode) {
+					if !node.hasKey("unsent/0") || !node.hasKey("unsent/1") || node.hasKey("purged/0") {
+						t.Fatalf("%s has unsent/0: %t, unsent/1: %t, purged/0: %t, expected only the first two",
+							node.name, node.hasKey("unsent/0"), node.hasKey("unsent/1"), node.hasKey("purged/0"))
+					}
+				}
+				network.connect(author, relay)
+				network.maintainUntil(2*time.Minute, "the author's writes are confirmed", func() bool {
+					requireWrites(author)
+					return author.countUnreplicated() == 0 && author.upload.unverifiable == journal.Span{}
+				})
+				network.maintainUntil(time.Second, "the carriers are confirmed", func() bool { return author.countUnreplicated() == 0 })
+				requireWrites(relay)
+				network.maintainFor(2 * time.Minute)
+				requireWrites(author)
+				author.requireStateOf(relay, "unsent/0", "unsent/1")
+			})
+		}
+	}
+}
+
+// The image was taken before the relay confirmed two writes, which it has since purged. Its count exceeds the image's, as a clone's would.
+func TestRestoredImageRevivesNoPurgedWrite(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, restored, original := network.addNode("relay", true), network.addAuthor(), network.addNode("original", false)
+	original.writeAsClone("purged", 5)
+	restored.writeAsClone("purged", 2)
+	restored.restart()
+	relay.copyLog(original)
+	relay.purgeKey("purged/0")
+	relay.collectPurge()
+	network.connect(restored, relay)
+	network.maintainFor(time.Minute)
+	if restored.hasKey("purged/0") || relay.hasKey("purged/0") || restored.countUnreplicated() > 0 {
+		t.Errorf("purged/0 is live on the tablet: %t, and on the relay: %t, with %d unreplicated blocks; expected none",
+			restored.hasKey("purged/0"), relay.hasKey("purged/0"), restored.countUnreplicated())
 	}
 }

@@ -21,10 +21,14 @@ func (m *CountRequest) listFields() []field {
 }
 
 // Counts announces how many blocks of the writers of the last CountRequest the sender has merged durably.
-type Counts struct{ Entries []Count }
+type Counts struct {
+	Entries []Count
+	// PurgeTimeLimit is that of the sender's purges, or 0 if it knows every block by its hash. It takes an older version that it counts and lacks for purged.
+	PurgeTimeLimit uint64
+}
 
 func (m *Counts) listFields() []field {
-	return []field{{1, "entries", makeStructs(&m.Entries, MaxCountedWriters)}}
+	return []field{{1, "entries", makeStructs(&m.Entries, MaxCountedWriters)}, {2, "purge-time-limit", makeUint(&m.PurgeTimeLimit)}}
 }
 
 // Count names the last merged block of a writer. Check is the first four bytes of its hash.

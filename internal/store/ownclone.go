@@ -1,0 +1,85 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/journal"
+)
+
+// A pruned peer takes each version that it counts and lacks for purged, if that is older than one of its purges. Only the author has the hashes
+// that refute a count of its clone's blocks. It keeps its unconfirmed versions, and carries them without an origin dot, so that no count applies.
+
+// ownClones is what this process knows about clones of its writers.
+type ownClones struct {
+	mutex sync.Mutex
+	// drawnWriters has the writers of this process. Only a clone can have more blocks of one than the journal.
+	// A restored disk image also lacks the last blocks of an earlier writer.
+	drawnWriters  map[block.Writer]bool
+	refutedCounts map[block.Writer]refutedCount
+}
+
+// refutedCount describes the versions of a cloned writer that a pruned peer would take for purged.
+type refutedCount struct {
+	// relayedCount is the number of blocks that a relay had confirmed before. A later confirmation may cover a block that the peer has skipped by that count.
+	relayedCount   uint64
+	purgeTimeLimit uint64
+}
+
+func (c *ownClones) addDrawnWriter(writer block.Writer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.drawnWriters == nil {
+		c.drawnWriters = make(map[block.Writer]bool)
+	}
+	c.drawnWriters[writer] = true
+}
+
+// CompareOwnCount records purgeTimeLimit, which is that of a pruned peer, if the peer's count includes a block of a clone of this device.
+func (s *Store) CompareOwnCount(count journal.Count, purgeTimeLimit uint64) error {
+	writer := count.Last.Writer
+	run, isOwn := s.journal.FindRun(writer)
+	if !isOwn || purgeTimeLimit == 0 {
+		return nil
+	}
+	ref, err := s.journal.FindRef(run.Base + min(count.Last.Sequence, run.Last.Dot.Sequence))
+	hasOtherHash := ref.Dot == count.Last && ref.ID != (block.ID{}) && journal.MakeCount(ref) != count
+	c := &s.own.clones
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hasOtherHash || count.Last.Sequence > run.Last.Dot.Sequence && c.drawnWriters[writer] {
+		refuted, found := c.refutedCounts[writer]
+		if !found {
+			refuted.relayedCount = max(s.journal.GetProgress().RelayNumber, run.Base) - run.Base
+		}
+		if refuted.purgeTimeLimit = max(refuted.purgeTimeLimit, purgeTimeLimit); c.refutedCounts == nil {
+			c.refutedCounts = make(map[block.Writer]refutedCount)
+		}
+		c.refutedCounts[writer] = refuted
+	}
+	return err
+}
+
+// isFalselyPurgeable reports whether a peer would take version, whose original has dot, for purged by a count that CompareOwnCount has refuted.
+func (s *Store) isFalselyPurgeable(version block.Version, dot block.Dot) bool {
+	c := &s.own.clones
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	refuted := c.refutedCounts[dot.Writer]
+	return version.Time < refuted.purgeTimeLimit && dot.Sequence > refuted.relayedCount
+}
+
+// isOwnCountRefuted is joinSide.lacksVersion of a pruned peer, for a version whose original has dot.
+func (in *Installation) isOwnCountRefuted(version block.Version, dot block.Dot) (bool, error) {
+	if !in.Purges.MayHaveSuperseded(version) {
+		return false, nil
+	}
+	if _, isOwn := in.store.journal.FindRun(dot.Writer); !isOwn {
+		return false, nil
+	}
+	entry, err := in.Context.Find(dot.Writer)
+	if err == nil {
+		err = in.store.CompareOwnCount(journal.Count{Last: block.Dot{Writer: dot.Writer, Sequence: entry.Count}, Check: entry.Check}, in.Purges.Claims.GetTimeLimit())
+	}
+	return in.store.isFalselyPurgeable(version, dot), err
+}
