@@ -239,6 +239,9 @@ func (s *Service) collect() (err error) {
 	marks := maps.Clone(c.marks)
 	s.mutex.Unlock()
 	for ref, m := range marks {
+		if ref == makeErasedRef(ref) && s.getAge(m) < erasedMarkRetention {
+			continue
+		}
 		if s.restorePin(ref); s.pinned.IsDamaged(ref) && s.discardPin(ref, func(*pin) bool { return !c.used[ref] }) {
 			s.config.Logger.Warn("removed a damaged attachment that no value refers to", "attachment", ref)
 		}
@@ -280,6 +283,9 @@ func (s *Service) removeMarked(ref files.Ref) error {
 	} else if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if m, isMarked := s.collector.marks[ref]; isMarked && s.config.IsRelay && s.getRetention() < maxRetention {
+			s.collector.addMark(makeErasedRef(ref), m)
+		}
 		s.collector.removeMark(ref)
 		s.record.removeEntry(ref)
 	}

@@ -22,6 +22,9 @@ const (
 	marksHeader = "dagkv marks 2\n"
 	// marksSaveInterval limits the running time that a crash loses.
 	marksSaveInterval = time.Hour
+	erasedIDBytes     = 8
+	// erasedMarkRetention outlasts the copies of the relays without Config.RetentionAge.
+	erasedMarkRetention = maxRetention + 2*maxScanInterval
 )
 
 // mark says for how long a file has had no reference.
@@ -51,8 +54,16 @@ func (s *Service) getAge(m mark) time.Duration {
 	return age
 }
 
+// makeErasedRef returns the key of the mark that a relay keeps after it has erased ref ahead of the others. It has too little of the ID to fetch the file.
+func makeErasedRef(ref files.Ref) files.Ref {
+	erased := files.Ref{Size: 1} // Only the empty file may have the size 0.
+	copy(erased.ID[:erasedIDBytes], ref.ID[:])
+	return erased
+}
+
 // unmark restarts the retention of a file.
 func (c *collector) unmark(ref files.Ref) {
+	c.removeMark(makeErasedRef(ref))
 	if c.removeMark(ref); c.used != nil {
 		c.used[ref] = true
 	}
@@ -70,20 +81,34 @@ func (c *collector) removeMark(ref files.Ref) {
 	delete(c.marks, ref)
 }
 
-// listMarkAges returns wire.AttachmentQuery.UnreferencedMilliseconds for refs.
-func (s *Service) listMarkAges(refs []files.Ref) (ages []uint64) {
+// listMarkAges returns wire.AttachmentQuery.UnreferencedMilliseconds for refs. An unpinned file may have lost its last reference since the last scan,
+// so an offer gives it the minimum age. A relay that has erased it then fetches it only for a reference.
+func (s *Service) listMarkAges(refs []files.Ref, isOffer bool) (ages []uint64) {
 	for i, ref := range refs {
 		s.mutex.Lock()
 		m, isMarked := s.collector.marks[ref]
+		isPinned := s.pins[ref] != nil
 		s.mutex.Unlock()
-		if isMarked && s.findStore(ref) != nil {
+		if (isMarked || isOffer && !isPinned) && s.findStore(ref) != nil {
 			if ages == nil {
 				ages = make([]uint64, len(refs))
 			}
-			ages[i] = uint64(max(1, s.getAge(m).Milliseconds()))
+			if ages[i] = 1; isMarked {
+				ages[i] = uint64(max(1, s.getAge(m).Milliseconds()))
+			}
 		}
 	}
 	return ages
+}
+
+// convertMarkAge takes a relay's element of wire.AttachmentQuery.UnreferencedMilliseconds. That relay may have marked the file long after this one erased it.
+func (s *Service) convertMarkAge(ref files.Ref, milliseconds uint64) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if milliseconds > 0 && s.collector.isMarked(makeErasedRef(ref)) {
+		return maxRetention
+	}
+	return time.Duration(min(milliseconds, uint64(maxRetention.Milliseconds()))) * time.Millisecond
 }
 
 // adoptMark continues the retention of a file that another relay has kept without a reference for age.

@@ -42,3 +42,25 @@ func TestMarksWithoutRunningTimesKeepTheirDates(t *testing.T) {
 		t.Errorf("the mark is %+v", m)
 	}
 }
+
+func TestRelayRemembersAnErasedFileAcrossARestart(t *testing.T) {
+	host := &testHost{disk: vfs.NewMem()}
+	config := makeConfig(host, host.disk, true)
+	config.RetentionAge = time.Hour
+	s, err := Open(t.Context(), config)
+	requireNoError(t, err)
+	erased, other := files.ComputeRef([]byte("erased")), files.ComputeRef([]byte("other"))
+	s.adoptMark(erased, config.RetentionAge)
+	requireNoError(t, errors.Join(s.collect(), s.collect(), s.saveMarks()))
+	s.Close()
+
+	s, err = Open(t.Context(), config)
+	requireNoError(t, err)
+	defer s.Close()
+	if erasedAge, otherAge := s.convertMarkAge(erased, 1), s.convertMarkAge(other, 1); erasedAge < s.getRetention() || otherAge != time.Millisecond {
+		t.Errorf("a peer's age of 1 ms counts as %v for the erased file and %v for another, expected the retention and 1 ms", erasedAge, otherAge)
+	}
+	if age := s.convertMarkAge(erased, 0); age != 0 {
+		t.Errorf("a new upload of the erased content has the age %v, expected 0", age)
+	}
+}

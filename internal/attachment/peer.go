@@ -165,7 +165,7 @@ func (p *Peer) query(ctx context.Context, refs []files.Ref, kind queryKind) (*wi
 		query.Files = append(query.Files, wire.FileRef{ID: ref.ID, Size: uint64(ref.Size)})
 	}
 	if s.config.IsRelay && p.config.IsRelay {
-		query.UnreferencedMilliseconds = s.listMarkAges(refs)
+		query.UnreferencedMilliseconds = s.listMarkAges(refs, kind == queryOffer)
 	}
 	s.mutex.Lock()
 	if p.queryCount++; p.answers == nil {
@@ -223,7 +223,7 @@ func (p *Peer) makeAnswer(query *wire.AttachmentQuery) *wire.AttachmentAnswer {
 	takesOffer := takesFiles && query.IsOffer
 	markAges := make([]time.Duration, len(query.Files))
 	for i := 0; i < len(query.UnreferencedMilliseconds) && takesFiles && p.config.IsRelay; i++ {
-		markAges[i] = time.Duration(min(query.UnreferencedMilliseconds[i], uint64(maxRetention.Milliseconds()))) * time.Millisecond
+		markAges[i] = s.convertMarkAge(files.Ref{ID: query.Files[i].ID}, query.UnreferencedMilliseconds[i])
 	}
 	isExpired := func(markAge time.Duration) bool { return markAge >= s.getRetention() }
 	// The missing files then include those of the blocks that the peer has just uploaded.
