@@ -1,6 +1,7 @@
 package dagkv_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -28,6 +29,26 @@ func TestRetentionAgeReportsTheReplacedMembersOfConcurrentPatches(t *testing.T) 
 	requireNoError(t, err)
 	expectDocument(t, node, "order", `{"status":"done"}`, 2, 1)
 	// A peer must confirm the patch before the node erases what it supersedes.
+	fleet.openReady("tablet", identity.RoleTablet, node)
+	waitUntil(t, "the erasure is not overdue", func() bool { return !node.Status().ErasureOverdue })
+}
+
+// No peer confirms the patch, so the node cannot erase the versions that it supersedes.
+func TestReplacedMemberIsOverdueUntilItIsErased(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = func(options *dagkv.Options) { options.RetentionAge = time.Second }
+	node := fleet.openReady("relay", identity.RoleRelay)
+	const firstMillis = 1 << 44 // The clocks of the authors are centuries ahead.
+	conflicttest.ImportVersions(t, node, "order", firstMillis,
+		[]byte(`{"status":"open","_dagkv":{"base":[1,1],"writers":[["AAAAAAAB",100]],"dots":{"phone":[0,100]}}}`),
+		[]byte(`{"phone":"555","status":"done","_dagkv":{"base":[1,1],"writers":[["AAAAAAAC",200]],"dots":{"status":[0,200]}}}`))
+	waitUntil(t, "the erasure is overdue", func() bool { return node.Status().ErasureOverdue })
+
+	_, err := node.Apply(t.Context(), []dagkv.Operation{{Key: "order", Patch: []byte(`{}`)}})
+	requireNoError(t, errors.Join(err, node.Close()))
+	node = fleet.openReady("relay", identity.RoleRelay)
+	waitUntil(t, "the erasure is overdue after the patch and a restart", func() bool { return node.Status().ErasureOverdue })
+
 	fleet.openReady("tablet", identity.RoleTablet, node)
 	waitUntil(t, "the erasure is not overdue", func() bool { return !node.Status().ErasureOverdue })
 }

@@ -1,10 +1,10 @@
 package keyvalue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/document"
@@ -17,8 +17,9 @@ import (
 // replacedMemberGroupKeys bounds the keys that FindReplacedMembers lists from one view.
 const replacedMemberGroupKeys = 1024
 
-// FindReplacedMembers returns the document whose live versions have held a replaced member for the longest, and since when. key is empty if none has.
-func (t *Table) FindReplacedMembers(ctx context.Context) (key string, since time.Time, err error) {
+// FindReplacedMembers returns the document whose live versions have held a replaced member for the longest, and the log position from which they have.
+// key is empty if none has. The times of versions say nothing about that, since their authors' clocks may be wrong.
+func (t *Table) FindReplacedMembers(ctx context.Context) (key string, position uint64, err error) {
 	selectKey := func(_ *store.Scanner, key []byte, live []store.Entry) (api.Record, error) {
 		if len(live) < 2 || live[0].Deleted {
 			return api.Record{}, nil
@@ -29,7 +30,7 @@ func (t *Table) FindReplacedMembers(ctx context.Context) (key string, since time
 		var candidates []string
 		for record, err := range t.scan(ctx, options, store.WithValue, selectKey) {
 			if err != nil {
-				return "", time.Time{}, err
+				return "", 0, err
 			}
 			candidates = append(candidates, record.Key)
 		}
@@ -40,24 +41,24 @@ func (t *Table) FindReplacedMembers(ctx context.Context) (key string, since time
 						return nil
 					}
 					// A replacement needs two versions.
-					replacedAt := api.ConvertBlockTime(live[len(live)-2].Version.Time)
-					if key != "" && !replacedAt.Before(since) {
+					merged := slices.SortedFunc(slices.Values(live), func(a, b store.Entry) int { return cmp.Compare(a.Position, b.Position) })
+					if key != "" && merged[1].Position >= position {
 						return nil
 					}
 					hasReplaced, err := t.hasReplacedMember([]byte(candidate), live)
 					// A merge that is too large to compare probably has one.
 					if hasReplaced || errors.Is(err, document.ErrTooLarge) {
-						key, since, err = candidate, replacedAt, nil
+						key, position, err = candidate, merged[1].Position, nil
 					}
 					return err
 				})
 			})
 			if err != nil && !errors.Is(err, api.ErrNotFound) && !errors.Is(err, document.ErrNotDocument) {
-				return "", time.Time{}, err
+				return "", 0, err
 			}
 		}
 		if len(candidates) < replacedMemberGroupKeys {
-			return key, since, nil
+			return key, position, nil
 		}
 		options.StartAfter = candidates[len(candidates)-1]
 	}

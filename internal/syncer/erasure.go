@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,10 @@ type eraser struct {
 	partialsSeenAt time.Time
 	// overdueAt is the Unix time in nanoseconds from which an erasure is overdue, or 0. Any goroutine may read it.
 	overdueAt atomic.Int64
+	// lastErased is the last boundary whose erasure has ended in this run.
+	lastErased logBoundary
+	// schedule is the result of GetErasureSchedule.
+	schedule atomic.Pointer[ErasureSchedule]
 	// removals is Config.FS, whose files are those of transfers and segments.
 	removals *fileutil.RemovalFS
 	// incompleteSince is when the node first had a file that an erasure could not remove, or zero.
@@ -115,7 +120,25 @@ func (r *Replica) maintainErasure(ctx context.Context, now time.Time) (more bool
 		overdueAt = min(cmp.Or(overdueAt, deadline), deadline)
 	}
 	e.overdueAt.Store(overdueAt)
+	e.schedule.Store(&ErasureSchedule{Timeline: e.timeline, ErasedEnd: e.lastErased.end, boundaries: append([]logBoundary{e.lastErased}, e.boundaries...)})
 	return more
+}
+
+// ErasureSchedule tells when the blocks of the log were merged, and how far their erasure is. It is immutable.
+type ErasureSchedule struct {
+	Timeline uint64
+	// ErasedEnd is a log position. No file has a value that a block below it has superseded.
+	ErasedEnd  uint64
+	boundaries []logBoundary
+}
+
+// GetErasureSchedule returns nil until the node is ready and has a Config.RetentionAge. Any goroutine may call it.
+func (r *Replica) GetErasureSchedule() *ErasureSchedule { return r.eraser.schedule.Load() }
+
+// FindMergeTime returns a time by which the block at position was merged, or false if no boundary follows that block yet.
+func (s *ErasureSchedule) FindMergeTime(position uint64) (time.Time, bool) {
+	index := slices.IndexFunc(s.boundaries, func(boundary logBoundary) bool { return position < boundary.end })
+	return s.boundaries[max(0, index)].recordedAt, index >= 0
 }
 
 // setIncompleteSince also saves since, so that a restart does not postpone the warning. The next call retries a failure.
@@ -167,7 +190,7 @@ func (r *Replica) loadBoundaries() error {
 		return nil
 	}
 	e.boundaries, e.summary, e.lastBoundaryAt = nil, storedSummary{}, time.Time{}
-	e.isErased, e.progress, e.pruned = false, nil, store.Prefix{}
+	e.isErased, e.progress, e.pruned, e.lastErased = false, nil, store.Prefix{}, logBoundary{}
 	saved, err := r.store.GetSetting(boundarySetting)
 	since, sinceError := r.store.GetSetting(incompleteSetting)
 	if err = errors.Join(err, sinceError); err != nil {
@@ -235,7 +258,7 @@ func (r *Replica) eraseExpired(ctx context.Context, now time.Time) (more bool, e
 	if e.progress, e.isErased = nil, e.erasedEnd < e.boundaries[0].end; e.isErased {
 		return true, nil
 	}
-	e.boundaries = e.boundaries[1:]
+	e.lastErased, e.boundaries = e.boundaries[0], e.boundaries[1:]
 	return true, r.saveBoundaries()
 }
 
