@@ -50,7 +50,7 @@ func (m *Mesh) finishDial(dial *topology.Dial, conn *transport.Conn, err error) 
 		return nil, false
 	}
 	link = m.newLink(conn)
-	if err = o.checkRevocation(link); err != nil {
+	if err = m.checkNewPeer(link); err != nil {
 		m.planner.FailDial(time.Now(), dial, err)
 	} else {
 		link.planned, err = m.planner.AddOutbound(time.Now(), dial, link.describePeer(), link.makeDriver())
@@ -118,7 +118,7 @@ func (o *Overlay) serveInbound(conn *transport.Conn, dataset string, hello []byt
 	default:
 		link = m.newLink(conn)
 		defer link.cancel()
-		if err = o.checkRevocation(link); err == nil {
+		if err = m.checkNewPeer(link); err == nil {
 			link.planned, err = m.planner.AddInbound(time.Now(), link.describePeer(), hello, link.makeDriver())
 		}
 		if err != nil {
@@ -169,6 +169,16 @@ func (o *Overlay) checkRevocation(link *Link) error {
 		return fmt.Errorf("device %q is %w", link.PeerName(), identity.ErrRevoked)
 	}
 	return nil
+}
+
+// checkNewPeer is checkRevocation, and refuses every tablet while this one may have lost its revocation. It needs Overlay.mutex.
+// Without a relay nothing could end that, and the unsent writes would stay here for good.
+func (m *Mesh) checkNewPeer(link *Link) error {
+	if m.overlay.config.Revocations.IsIncomplete() && link.PeerRole() != identity.RoleRelay && m.planner.HasRelayAddress() {
+		err := fmt.Errorf("the saved revocations are damaged, so this device refuses the tablet %q until it has reached a relay", link.PeerName())
+		return &transport.CertificateError{PeerName: link.PeerName(), Err: err}
+	}
+	return m.overlay.checkRevocation(link)
 }
 
 // allLinks yields the links of all meshes. It needs Overlay.mutex.

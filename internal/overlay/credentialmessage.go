@@ -47,6 +47,8 @@ type credentialOutbox struct {
 	requestedBuckets uint64
 	// unconfirmedBuckets were unsaved when the peer requested them. They are sent again after the save.
 	unconfirmedBuckets uint64
+	// peerDigest is the peer's kindRevocationDigest, or nil.
+	peerDigest *identity.RevocationDigest
 }
 
 // takeMessage removes the next pending message. buckets has one bit for kindRevocations, and several for kindConfirmationRequest.
@@ -136,6 +138,8 @@ func (o *Overlay) handleCredentialFrame(link *Link, frame []byte) error {
 		if m.digest != o.revocations.Digest() {
 			o.enqueueCredentials(link, kindRevocationSummary)
 		}
+		link.credentials.peerDigest = &m.digest
+		o.checkRevocationsComplete(link)
 	case kindRevocationSummary:
 		o.mutex.Lock()
 		defer o.mutex.Unlock()

@@ -123,8 +123,18 @@ func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *
 		if link != origin {
 			o.enqueueRevocations(link, buckets)
 		}
+		o.checkRevocationsComplete(link)
 	}
 	return lastError
+}
+
+// checkRevocationsComplete ends the refusal of tablets once this node has the revocations that a relay has announced on link. It needs Overlay.mutex.
+func (o *Overlay) checkRevocationsComplete(link *Link) {
+	store, digest := o.config.Revocations, link.credentials.peerDigest
+	if store.IsIncomplete() && link.PeerRole() == identity.RoleRelay && !o.IsRevoked(link.PeerName()) && digest != nil && *digest == o.revocations.Digest() {
+		store.MarkComplete()
+		o.queueSave()
+	}
 }
 
 func (o *Overlay) enqueueRevocations(link *Link, buckets uint64) {

@@ -2,11 +2,15 @@ package overlay
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/control"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/revocation"
 )
 
 func TestOwnRevocationIsSentLast(t *testing.T) {
@@ -95,4 +99,32 @@ func TestRenewalReplacesThatOfRevokedRelay(t *testing.T) {
 		lifetime := time.Until(identitytest.LoadCredentials(t, tablet.settings.CredentialsFile).ExpiryTime())
 		return (lifetime - identity.TabletLifetime - year/2).Abs() < 24*time.Hour
 	})
+}
+
+func TestTabletWithDestroyedRevocationsRefusesTabletsUntilItReachesARelay(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	damaged := fleet.startNode("damaged", identity.RoleTablet, relay)
+	stolen := fleet.prepareNode("stolen", identity.RoleTablet, damaged)
+	requireNoError(t, relay.AddRevocation(fleet.Revoke(t, "stolen")))
+	waitUntil(t, "the tablet has saved the revocation", func() bool { return damaged.IsRevoked("stolen") && damaged.getUnsavedBuckets() == 0 })
+	damaged.stop(t)
+	relay.stop(t)
+	for _, path := range control.ListPaths(fileutil.Disk, damaged.getStatePath("control"), revocation.RecordName) {
+		requireNoError(t, os.WriteFile(path, make([]byte, 4096), 0o600))
+	}
+
+	serveCount := damaged.getServeCount()
+	damaged.start(t)
+	stolen.start(t)
+	waitForFailure(t, damaged, "until it has reached a relay")
+	if count := damaged.getServeCount() - serveCount; count > 0 {
+		t.Fatalf("the tablet has served %d connections, expected none", count)
+	}
+
+	relay.start(t)
+	waitUntil(t, "the tablet has the revocations again", func() bool { return !damaged.settings.Revocations.IsIncomplete() && damaged.IsRevoked("stolen") })
+	relay.stop(t)
+	waitForDelivery(t, damaged, fleet.startNode("colleague", identity.RoleTablet, damaged), "frame")
 }

@@ -106,6 +106,8 @@ func (s *Store) loadInbox(isOnlySource bool) (damagedPaths []string, err error) 
 		return nil, fmt.Errorf("no revocation in %s has a valid signature, so this relay could admit a revoked device; if the fleet has changed its CA, create the empty file %s, "+
 			"and otherwise delete the first file, start the relay and repeat \"dagkv fleet revoke\" for each name in revoked.txt",
 			copies[0].path, s.config.FS.PathJoin(s.config.InboxDirectories[0], SignerFileName))
+	} else if isAmbiguous && isOnlySource {
+		s.isIncomplete.Store(true)
 	}
 	for _, file := range copies {
 		if !isComplete && isOnlySource {

@@ -75,3 +75,18 @@ func TestUpgradeWithoutAValidRevocationReportsThem(t *testing.T) {
 		t.Fatalf("the log is %q, expected a report of the void revocations", log.String())
 	}
 }
+
+func TestUpgradedTabletWithoutAValidRevocationIsIncompleteUntilMarkComplete(t *testing.T) {
+	n := newTestNode(t, identity.RoleTablet)
+	n.config.IsUpgrade = true
+	n.writeRevocationWithTwoWrongCharacters()
+	requireNoError(t, n.addNames(n.start(), "resent"))
+	s := n.start("resent")
+	if !s.IsIncomplete() {
+		t.Fatal("IsIncomplete = false after a save and a restart, expected true")
+	}
+	s.MarkComplete()
+	if requireNoError(t, s.Save()); n.start("resent").IsIncomplete() {
+		t.Fatal("IsIncomplete = true after MarkComplete and a restart, expected false")
+	}
+}

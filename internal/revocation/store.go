@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,8 @@ const (
 	RecordName = "revocations"
 	// spareBytes has room for over 200 revocations with the longest name to arrive on a full disk.
 	spareBytes = 32 << 10
+	// incompleteEntry, among the revocations of other CAs, saves IsIncomplete. An earlier release keeps it like any of those.
+	incompleteEntry = "incomplete"
 )
 
 // Config configures a Store. All fields are required.
@@ -41,6 +44,8 @@ type Store struct {
 
 	config Config
 	file   *control.File
+	// isIncomplete is read without mutex, which a stalled fsync may hold.
+	isIncomplete atomic.Bool
 
 	// mutex is held during a save, and guards the rest.
 	mutex sync.Mutex
@@ -50,12 +55,14 @@ type Store struct {
 	previousNames []string
 	// savedCount is the number of revocations of Set in the control file, or -1 if the file is outdated in another way.
 	savedCount int
+	// isIncompleteSaved says that the control file has incompleteEntry.
+	isIncompleteSaved bool
 	// inboxPaths are the files to remove after the next save.
 	inboxPaths []string
 }
 
 // Open loads the revocations. If saved ones are destroyed, a relay fails, since it may be their only holder.
-// A tablet continues as after the loss of its disk: it has no operator, and may have writes to upload.
+// A tablet continues with IsIncomplete: it has no operator, and may have writes to upload.
 func Open(config Config) (*Store, error) {
 	file, err := control.Open(config.FS, config.ControlDirectory, RecordName, spareBytes)
 	if err != nil {
@@ -70,6 +77,10 @@ func Open(config Config) (*Store, error) {
 		s.savedCount = -1
 		s.addPreviousNames(saved.own)
 	}
+	foreignCount := len(saved.foreign)
+	saved.foreign = slices.DeleteFunc(saved.foreign, func(raw []byte) bool { return string(raw) == incompleteEntry })
+	s.isIncompleteSaved = len(saved.foreign) < foreignCount
+	s.isIncomplete.Store(s.isIncompleteSaved && config.Credentials.Role != identity.RoleRelay)
 	if s.foreign, err = s.addValid(slices.Concat(saved.own, saved.foreign)); err != nil {
 		return nil, err
 	}
@@ -85,9 +96,16 @@ func Open(config Config) (*Store, error) {
 			"start the relay and repeat \"dagkv fleet revoke\" for each name in revoked.txt", strings.Join(damagedPaths, " and "))
 	} else if len(damagedPaths) > 0 {
 		config.Logger.Error("saved revocations are damaged; those beyond repair are lost until a peer resends them", "files", damagedPaths)
+		s.isIncomplete.Store(true)
 	}
 	return s, nil
 }
+
+// IsIncomplete reports whether damage may have destroyed a revocation of this tablet since the last MarkComplete, also in an earlier run.
+func (s *Store) IsIncomplete() bool { return s.isIncomplete.Load() }
+
+// MarkComplete is for a tablet that has the same revocations as a relay. The next Save makes it durable.
+func (s *Store) MarkComplete() { s.isIncomplete.Store(false) }
 
 // addValid adds the binary forms that the node's CA has signed to Set, and returns the others.
 func (s *Store) addValid(entries [][]byte) (unverified [][]byte, err error) {
@@ -134,9 +152,15 @@ func (s *Store) ClearPreviouslyRevoked() {
 func (s *Store) Save() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// The flag is read first, so that a file without it has the revocations that have cleared it.
+	isIncomplete := s.IsIncomplete()
 	revocations := s.Set.ListFrom(0)
-	if len(revocations) != s.savedCount {
+	// Lost files stand for the flag, and may become readable again.
+	if len(revocations) != s.savedCount || isIncomplete != (s.isIncompleteSaved || s.file.IsLost()) {
 		next := record{fleetID: s.config.Credentials.FleetID(), foreign: s.foreign, previousNames: s.previousNames}
+		if isIncomplete {
+			next.foreign = append(slices.Clip(next.foreign), []byte(incompleteEntry))
+		}
 		for _, revocation := range revocations {
 			next.own = append(next.own, revocation.Raw)
 		}
@@ -144,7 +168,7 @@ func (s *Store) Save() error {
 			s.createMarkers(revocations[max(0, s.savedCount):])
 			return err
 		}
-		s.savedCount = len(revocations)
+		s.savedCount, s.isIncompleteSaved = len(revocations), isIncomplete
 	}
 	s.removeInboxFiles()
 	return nil

@@ -136,6 +136,11 @@ func (p *Planner) HasOnlyTabletAddresses() bool {
 	return !slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool { return entry.role != identity.RoleTablet })
 }
 
+// HasRelayAddress reports whether some address is known to be that of a relay.
+func (p *Planner) HasRelayAddress() bool {
+	return slices.ContainsFunc(p.book.entries, (*addressEntry).isRelay)
+}
+
 func newAddressBook(seeds []string) addressBook {
 	book := addressBook{entriesByAddress: map[string]*addressEntry{}}
 	for _, address := range seeds {

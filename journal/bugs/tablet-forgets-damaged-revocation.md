@@ -18,4 +18,15 @@ It also reads an entry with invalid base64 or a damaged boundary line, and since
 
 The tablet then knows as much as one that was offline during the revocation, and that one must sync too.
 
-**Tests.** `TestTabletRepairsARevocationWithoutAnIntactCopy`. `TestKnownFaultTabletForgetsARevocationThatIsDestroyedInBothCopies` shows the rest.
+## A refusal where a relay can end it
+
+The first of those designs fails only without relays. So a tablet whose revocations are destroyed, or are ambiguous after an upgrade from the first two releases, now refuses other tablets if it knows the address of a relay.
+That ends once its digest of the revocations equals a relay's, and it survives a restart as an entry of the control file.
+
+**Cost.** Such a tablet does not sync at a site without a relay.
+
+**What remains.** A forgotten relay is admitted, and ends the refusal. A tablet without a relay's address refuses nobody.
+
+**A wrong first version** saved the entry at once, over files whose read errors could have passed. `TestDestroyedRevocationsStopOnlyARelay` showed that. The lost files now stand for the entry.
+
+**Tests.** `TestTabletRepairsARevocationWithoutAnIntactCopy`, `TestTabletWithDestroyedRevocationsRefusesTabletsUntilItReachesARelay`, `TestUpgradedTabletWithoutAValidRevocationIsIncompleteUntilMarkComplete`.
