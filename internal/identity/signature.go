@@ -44,12 +44,17 @@ func (c *Credentials) VerifyDeviceSignature(message, signature []byte) (*Device,
 // SignAsRelay is SignAsDevice for VerifyRelaySignature.
 func (c *Credentials) SignAsRelay(message []byte) []byte { return c.SignAsDevice(message) }
 
-// VerifyRelaySignature checks that a relay of this fleet has signed message. A revocation
-// does not affect it: what a relay has signed stays part of the history after the relay is retired.
+// VerifyRelaySignature checks that a relay of this fleet has signed message. Its error is ErrRevoked for the valid signature of a revoked relay,
+// which may precede its retirement or follow the theft of its key.
 func (c *Credentials) VerifyRelaySignature(message, signature []byte) error {
 	signer, err := c.VerifyDeviceSignature(message, signature)
 	if err == nil && signer.Role != RoleRelay {
 		return fmt.Errorf("the signer %q is a %s", signer.Name, signer.Role)
+	}
+	if revocations := c.revocations.Load(); err == nil && revocations != nil {
+		if _, isRevoked := revocations.Get(signer.Name); isRevoked {
+			return fmt.Errorf("the signer %q is %w", signer.Name, ErrRevoked)
+		}
 	}
 	return err
 }

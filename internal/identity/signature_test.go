@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/norvane/dagkv/internal/identity"
@@ -25,5 +26,17 @@ func TestOnlyARelayOfTheFleetSigns(t *testing.T) {
 		if tablet.VerifyRelaySignature(message, signature) == nil {
 			t.Errorf("the signature of %s verifies", name)
 		}
+	}
+
+	var known identity.RevocationSet
+	revocations, err := tablet.DecodeRevocations(fleet.Revoke(t, "relay"))
+	if err == nil {
+		_, err = known.Add(revocations[0])
+	}
+	if tablet.SetRevocations(&known); err != nil {
+		t.Fatal(err)
+	}
+	if err := tablet.VerifyRelaySignature(message, relay.SignAsRelay(message)); !errors.Is(err, identity.ErrRevoked) {
+		t.Errorf("the signature of a revoked relay gives %v, expected ErrRevoked", err)
 	}
 }

@@ -305,6 +305,12 @@ func (m *Machine) ListAwaited() []string {
 	return m.wait.listPending(m.phase == PhaseWaiting || !isDelivering)
 }
 
+// HasAnsweredUnready reports whether the last answer of the device name to this recovery came from a node that is not ready.
+func (m *Machine) HasAnsweredUnready(name string) bool {
+	status, hasAnswered := m.wait.statuses[name]
+	return hasAnswered && !status.isReady
+}
+
 // CountBelowMark estimates how many blocks a replica with mergedCount lacks, of those that it is known to have shown and shared.
 func (m *Machine) CountBelowMark(mergedCount uint64) uint64 {
 	if m.phase == PhaseReady {

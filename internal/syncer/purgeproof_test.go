@@ -1,11 +1,13 @@
 package syncer
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
@@ -112,4 +114,77 @@ func TestTabletForwardsTheClaimOfACollectedPurge(t *testing.T) {
 	gateway.restart()
 	network.connect(tablet, gateway)
 	network.maintainUntil(time.Minute, "the tablet takes the purge", func() bool { return !tablet.hasKey("key") })
+}
+
+// A relay that took the purge would pass it on to every node without a signature.
+func TestRecoveringNodeTakesNoUnprovenPurgeBesideARelay(t *testing.T) {
+	t.Parallel()
+	for _, isRelay := range []bool{false, true} {
+		for _, isPruned := range []bool{false, true} {
+			network := newTestNetwork(t)
+			relay, wiped, modified := network.addNode("relay", true), network.addNode("wiped", isRelay), network.addNode("modified", false)
+			relay.write("key", 1)
+			modified.copyLog(relay)
+			if modified.writePurge("key/0", nil); isPruned {
+				modified.pruneLog()
+			}
+			wiped.replaceDisk(StateJoining)
+			network.connect(wiped, relay)
+			end := network.connect(wiped, modified)
+			network.maintainFor(time.Minute)
+			if !relay.hasKey("key/0") || !wiped.hasKey("key/0") || !errors.Is(errors.Join(end.err, end.peer.err), purgeproof.ErrUnproven) {
+				t.Errorf("isRelay = %t, isPruned = %t: the connection has ended with %v, expected ErrUnproven and the key on both nodes", isRelay, isPruned, end.err)
+			}
+		}
+	}
+}
+
+func TestWipedRelaysTakeAnUnprovenPurgeFromATablet(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	first, second, tablet := network.addNode("first", true), network.addNode("second", true), network.addNode("tablet", false)
+	tablet.deleteKey("key")
+	tablet.writePurge("key", nil)
+	tablet.write("later", 1)
+	first.replaceDisk(StateJoining)
+	second.replaceDisk(StateJoining)
+	network.connect(first, second)
+	network.maintainFor(time.Second)
+	network.connect(tablet, first)
+	network.converge(time.Minute, "later/0")
+}
+
+// revokedSigner takes every relay for revoked.
+type revokedSigner struct{ purgeproof.Signer }
+
+func (s revokedSigner) VerifyRelaySignature(message, signature []byte) error {
+	return cmp.Or(s.Signer.VerifyRelaySignature(message, signature), identity.ErrRevoked)
+}
+
+func TestPurgeOfARevokedRelayRemovesNoValue(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isDeleted, isPruned, isRefused bool }{
+		"a block that names a value":     {isRefused: true},
+		"a state that omits a value":     {isPruned: true, isRefused: true},
+		"a block that names a tombstone": {isDeleted: true},
+	} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		relay.config.Signer = revokedSigner{relay.config.Signer}
+		relay.write("key", 1)
+		if tablet.copyLog(relay); test.isDeleted {
+			tablet.deleteKey("key/0")
+		}
+		tablet.writePurge("key/0", purgeprooftest.Signer{IsRelay: true})
+		if tablet.write("later", 1); test.isPruned {
+			tablet.pruneLog()
+		}
+		end := network.connect(relay, tablet)
+		network.maintainFor(time.Minute)
+		err := errors.Join(end.err, end.peer.err)
+		if errors.Is(err, identity.ErrRevoked) != test.isRefused || relay.hasKey("key/0") != test.isRefused || relay.hasKey("later/0") == test.isRefused {
+			t.Errorf("%s: the relay has key/0: %t and later/0: %t after the error %v, expected isRefused = %t",
+				name, relay.hasKey("key/0"), relay.hasKey("later/0"), err, test.isRefused)
+		}
+	}
 }
