@@ -45,7 +45,7 @@ type Options struct {
 	Directory string
 	// Author is the name under which this device writes.
 	Author string
-	// IsRelay tells a migration that the writes of this device are on a relay already.
+	// IsRelay tells a migration that the writes of this device are on a relay already, and lets a state merge repeat deletes.
 	IsRelay bool
 	// Journal keeps the local blocks. If it is nil, the store opens and closes the one in Directory.
 	Journal *journal.Journal

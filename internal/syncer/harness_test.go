@@ -128,7 +128,7 @@ func (n *testNetwork) addNode(name string, isRelay bool) *testNode {
 func (n *testNode) open(settings ...store.Setting) {
 	t := n.network.t
 	// Every node creates the same genesis block, and then draws writers of its own.
-	options := store.Options{FS: n.fs, Directory: "data", Author: n.author, Manual: true, Random: func() uint64 { return 1 }}
+	options := store.Options{FS: n.fs, Directory: "data", Author: n.author, IsRelay: n.isRelay, Manual: true, Random: func() uint64 { return 1 }}
 	options.ValueRunBytes = n.valueRunBytes
 	replicaStore, err := store.Open(options)
 	if requireNoError(t, err); replicaStore.View().End == 0 && !n.skipsGenesis {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -107,5 +108,45 @@ func TestTombstoneFromTheFutureIsNotPurged(t *testing.T) {
 	network.runPurgers(testTombstoneRetention + time.Minute)
 	if limit := relay.store.View().Purges.Claims.GetTimeLimit(); !relay.hasKey("future") || relay.hasKey("past") || limit > uint64(network.now.UnixMilli()) {
 		t.Errorf("the time limit is %d, expected only the past tombstone to be purged", limit)
+	}
+}
+
+// The holder counts the delete for a block of a clone, and merges the purge. Both nodes have collected its marker.
+func TestMiscountedDeleteRevivesNoValueOnARelayWithAllHistory(t *testing.T) {
+	t.Parallel()
+	for _, hasGateway := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, holder, bystander := network.addNode("relay", true), network.addNode("holder", false), network.addNode("bystander", false)
+		relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "deleted")
+		holder.copyLog(relay)
+		relay.deleteKey("deleted")
+		deleter := relay.store.View().Heads[0].Dot.Writer
+		relay.restart()
+		relay.writePurge("deleted", purgeprooftest.Signer{IsRelay: true})
+		view := relay.store.View()
+		requireNoError(t, relay.store.CollectMarkers(store.Prefix{End: view.End, Heads: view.Heads}))
+		bystander.copyLog(relay)
+		holder.writeBlock(block.Dot{Writer: deleter, Sequence: 1}, 3, "unseen")
+		holder.writeBlock(block.Dot{Writer: deleter, Sequence: 2}, 4, "unseen")
+		holder.pruneLog()
+		if holder.copyBlocks(relay, store.Range{First: view.End - 1, End: view.End}); !holder.store.View().Purges.Exist() || !holder.hasKey("deleted") {
+			t.Fatal("expected that the holder merges the purge without the delete")
+		}
+		holder.pruneLog()
+		network.maintainUntil(time.Minute, "the holder collects the marker", func() bool { return holder.store.View().Purges.CollectedEnd > 0 })
+
+		network.connect(bystander, relay)
+		if hasGateway {
+			network.connect(holder, bystander)
+		} else {
+			network.connect(holder, relay)
+		}
+		network.maintainFor(2 * time.Minute)
+		for _, node := range network.nodes {
+			live, err := node.store.FindVersions([]byte("deleted"))
+			if requireNoError(t, err); len(live) > 0 && !live[0].Deleted || !node.hasKey("unseen") {
+				t.Errorf("hasGateway = %t: %s has the versions %v of the deleted key, and unseen: %t, expected no value and true", hasGateway, node.name, live, node.hasKey("unseen"))
+			}
+		}
 	}
 }

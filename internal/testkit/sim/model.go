@@ -122,6 +122,8 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 		err = m.acceptCarrier(added, content)
 	case len(content.Operations) > 0 && content.Operations[0].Purged:
 		err = m.acceptPurge(log, added, content)
+	case added.author == "" && len(content.Operations) > 0:
+		err = m.acceptRepeatedDelete(added, content)
 	default:
 		err = m.checkWrite(added, content)
 	}

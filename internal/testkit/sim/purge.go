@@ -52,6 +52,23 @@ func (m *model) acceptPurge(log *store.Store, added *modelBlock, content *block.
 	return nil
 }
 
+// acceptRepeatedDelete sets the submission of a block that no client has written. It must delete one version that its ancestors have
+// superseded and whose key they have purged, at the earliest possible time.
+func (m *model) acceptRepeatedDelete(added *modelBlock, content *block.Block) error {
+	operation := content.Operations[0]
+	key := m.getKey(string(operation.Key))
+	if len(content.Operations) > 1 || !operation.Deleted || len(operation.Supersedes) != 1 {
+		return fmt.Errorf("block %v has %d operations, and a client submitted none", added, len(content.Operations))
+	}
+	version := operation.Supersedes[0]
+	if v := key.byVersion[version]; v == nil || !containsAny(added.history, v.superseders) || version.Time >= key.purgeTimeLimit || content.Time != version.Time+1 {
+		return fmt.Errorf("purge: block %v deletes version %v of key %q at time %d, expected a purged version and the next time", added, version, key.name, content.Time)
+	}
+	m.submitContent(added.Hash, content)
+	added.submission = m.submitted[added.Hash.ID().HashPrefix()]
+	return nil
+}
+
 // mayBeLostTo reports whether purge can remove v from every node. Its purger must have lacked v, or have lost its disk since.
 func (v *modelVersion) mayBeLostTo(purge *modelBlock) bool {
 	n := purge.purger
