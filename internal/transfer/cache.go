@@ -55,14 +55,16 @@ type packKey struct {
 	dictionaryID block.ID
 	// tableCheck, unless it is 0, selects the form with back references down to floor.
 	tableCheck, floor uint64
-	// segmentFile selects a segment, or with positions a suffix of it.
+	// segmentFile selects a segment.
 	segmentFile segmentFile
 }
 
 // cachedPack has the first positions of its range. shared is nil if one of them is unreadable.
 // If its key says so, it has instead their compact form, the referenced form of all of them, or a segment.
 type cachedPack struct {
-	once       sync.Once
+	once sync.Once
+	// started is closed when the encoding of a compact form begins.
+	started    chan struct{}
 	shared     *pack.Shared
 	compact    compactPack
 	segment    *segment
@@ -85,7 +87,7 @@ func (c *packCache) getEntry(key packKey) *cachedPack {
 	defer c.mutex.Unlock()
 	entry, found := c.entries.Get(ownedKey{c, key})
 	if !found {
-		entry = new(cachedPack)
+		entry = &cachedPack{started: make(chan struct{})}
 		c.entries.Add(ownedKey{c, key}, entry)
 	}
 	return entry

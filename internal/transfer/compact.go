@@ -19,8 +19,6 @@ const (
 	maxLocalRoundTrip = 10 * time.Millisecond
 	// minLaggingPackBlocks is the least pack that can start a run of back references.
 	minLaggingPackBlocks = 32
-	// minSuffixPacks is the least number of packs for which a group saves more than the sharing of single packs.
-	minSuffixPacks = 3
 )
 
 // compactStream is what a Sender keeps across fetches to send compact packs.
@@ -57,12 +55,10 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 			return nil
 		}
 	case deltas != nil:
-		// Pushes are shared as a whole, and backlogs between fixed positions.
-		compactEnd := set.getSegmentEnd(first)
 		if pending[len(pending)-1].End-first > set.getPackBlocks() {
-			compactEnd, end = set.getPackEnd(first), set.findPlainEnd(first, d.getMinGain())
+			end = set.findPlainEnd(first, d.getMinGain())
 		}
-		if d.startStoredPack(deltas.Dictionaries) || d.startCompactPack(clipRanges(pending, compactEnd), deltas.Dictionaries) {
+		if d.startStoredPack() || d.startCompactPack(set.selectCompactPositions(pending, f.push), deltas.Dictionaries) {
 			return nil
 		}
 	}
@@ -108,7 +104,7 @@ func (d *Sender) getMinGain() editGain {
 }
 
 // startStoredPack starts the next pack of a sealed segment, if the peer lacks all of its blocks and can decode it.
-func (d *Sender) startStoredPack(heldDictionaries []block.ID) bool {
+func (d *Sender) startStoredPack() bool {
 	f, next := &d.fetch, d.fetch.packer.pending[0]
 	file, found := d.server.segments.findFile(next.First, d.getMinGain())
 	// Injected faults apply to the reads of the log.
@@ -124,23 +120,8 @@ func (d *Sender) startStoredPack(heldDictionaries []block.ID) bool {
 		f.segment, f.segmentPackCount = g, 0
 	}
 	index, found := slices.BinarySearchFunc(g.packs, next.First, func(p segmentPack, first uint64) int { return cmp.Compare(p.first, first) })
-	if !found {
+	if !found || g.packs[index].groupIndex > 0 && index != f.segmentPackCount {
 		return false
-	}
-	if g.packs[index].groupIndex > 0 && index != f.segmentPackCount {
-		// A dictionary makes single packs as small. The first pack of any group has about the size of the segment's first.
-		_, isHeld := d.selectDictionary(heldDictionaries)
-		if isHeld || next.End < g.positions.End || len(g.packs)-index < minSuffixPacks || !g.packs[0].fits(d.GetSizeLimit()) {
-			return false
-		}
-		var suffix *segment
-		if d.runThrottled(d.server.config.Store.View().End-next.First, func() { suffix = d.server.getSegmentSuffix(file, g, next.First) }); suffix == nil {
-			return true
-		}
-		if g, index = suffix, 0; len(g.packs) == 0 || g.packs[0].first != next.First {
-			return false
-		}
-		f.segment, f.segmentPackCount = g, 0
 	}
 	p := g.packs[index].compactPack
 	positions := store.Range{First: next.First, End: next.First + uint64(p.table.Len())}
@@ -152,17 +133,6 @@ func (d *Sender) startStoredPack(heldDictionaries []block.ID) bool {
 		f.segment = nil
 	}
 	return true
-}
-
-// getSegmentSuffix encodes the packs of g from first on as a new group, for the catch-ups that start there.
-func (s *Server) getSegmentSuffix(file segmentFile, g *segment, first uint64) *segment {
-	key := packKey{segmentFile: file, positions: store.Range{First: first, End: g.positions.End}}
-	entry := s.cache.getEntry(key)
-	entry.once.Do(func() {
-		entry.segment = s.sealSegment(segment{positions: key.positions, edits: g.edits[first-g.positions.First:], gain: g.gain})
-		s.cache.addSize(key, entry, int(file.size)+g.editBytes)
-	})
-	return entry.segment
 }
 
 // selectDictionary returns the dictionary for the next pack, or nil, and whether the peer has it.
@@ -180,10 +150,14 @@ func (p compactPack) isSendable(fragmentBytes int) bool {
 	return p.Compact != nil && (p.table.Len() > 1 || len(p.Payload) <= fragmentBytes)
 }
 
-// startCompactPack encodes the first of positions from their edits. It reports false if they need whole values.
+// startCompactPack encodes the first of positions from their edits. It reports false if they need whole values,
+// and starts no pack if it must be tried again.
 func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []block.ID) bool {
 	s, first, minGain := d.server, positions[0].First, d.getMinGain()
-	s.waitForEdits(positions[len(positions)-1].End, minGain)
+	if !s.waitForEdits(positions[len(positions)-1].End, minGain) {
+		d.host.Queue(&wire.Working{})
+		return true
+	}
 	g := s.segments.findRecent(first)
 	if g == nil {
 		if file, found := s.segments.findFile(first, minGain); found {
@@ -195,16 +169,13 @@ func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []bl
 	}
 	stream := &d.compact
 	dictionary, isHeld := d.selectDictionary(heldDictionaries)
-	var p compactPack
-	isThrottled := true
-	d.runThrottled(s.config.Store.View().End-first, func() {
-		p, isThrottled = s.getCompactPack(g, positions, dictionary), false
-		for p.Compact != nil && !p.fits(d.GetSizeLimit()) {
-			p = s.getCompactPack(g, takePositions(positions, uint64(p.table.Len()/2)), dictionary)
-		}
-	})
+	p, isReady := d.getCompactPack(g, positions, dictionary)
+	for p.Compact != nil && !p.fits(d.GetSizeLimit()) {
+		positions = s.segments.shortenPositions(positions, uint64(p.table.Len()))
+		p, isReady = d.getCompactPack(g, positions, dictionary)
+	}
 	if !p.isSendable(d.Size.getFragmentBytes()) || d.isDominatedByForgottenParents(p) {
-		return isThrottled
+		return !isReady
 	}
 	if stream.untrainedBytes += len(p.Payload); dictionary != nil {
 		stream.untrainedBytes = 0
@@ -240,19 +211,29 @@ func (d *Sender) sendCompactPack(p compactPack, positions []store.Range, peerHas
 	d.current = d.newOutgoing(header, p.Payload, p.table.Len() == 1, d.fetch.request.Partials)
 }
 
-// getCompactPack encodes a range of the log once for all peers. The result is zero if positions have no compact form.
-func (s *Server) getCompactPack(g *segment, positions []store.Range, dictionary *pack.Dictionary) compactPack {
+// getCompactPack encodes a range of the log once for all peers. p is zero if positions have no compact form, or if isReady
+// is false and the call must be repeated. Only the sender that encodes a pack needs a slot for it.
+func (d *Sender) getCompactPack(g *segment, positions []store.Range, dictionary *pack.Dictionary) (p compactPack, isReady bool) {
+	s, lag := d.server, d.server.config.Store.View().End-positions[0].First
 	if len(positions) > 1 {
-		return s.buildCompactPack(g, positions, dictionary)
+		isReady = d.runThrottled(lag, nil, func() { p = s.buildCompactPack(g, positions, dictionary) })
+		return p, isReady
 	}
 	key := packKey{positions: positions[0], isCompact: true, dictionaryID: cmp.Or(dictionary, new(pack.Dictionary)).ID}
 	entry := s.cache.getEntry(key)
-	entry.once.Do(func() {
-		if entry.compact = s.buildCompactPack(g, positions, dictionary); entry.compact.Compact != nil {
-			s.cache.addSize(key, entry, len(entry.compact.Payload)+len(entry.compact.table.Table)*tableEntryBytes)
-		}
-	})
-	return entry.compact
+	encode := func() {
+		entry.once.Do(func() {
+			close(entry.started)
+			if entry.compact = s.buildCompactPack(g, positions, dictionary); entry.compact.Compact != nil {
+				s.cache.addSize(key, entry, len(entry.compact.Payload)+len(entry.compact.table.Table)*tableEntryBytes)
+			}
+		})
+	}
+	if !d.runThrottled(lag, entry.started, encode) {
+		return p, false
+	}
+	encode()
+	return entry.compact, true
 }
 
 func (s *Server) buildCompactPack(g *segment, positions []store.Range, dictionary *pack.Dictionary) compactPack {

@@ -13,17 +13,41 @@ import (
 // cores. So they stay in a push that is late or large, while they are at most one in schedule.EchoRatio.
 type echoBudget struct{ pushedCount, echoCount uint64 }
 
-// spend counts a push, and reports whether the peer gets all of it instead of only lacking.
-func (b *echoBudget) spend(all store.Range, lacking []store.Range, mayEcho bool) bool {
-	echoCount := b.echoCount + all.Len()
-	for _, positions := range lacking {
-		echoCount -= positions.Len()
-		b.pushedCount += positions.Len()
+// maxPackEchoBlocks limits the peer's own blocks in one pack of a backlog. A longer run of them is cheaper to skip.
+const maxPackEchoBlocks = backlogAlignment / 16
+
+// fillHoles counts the blocks of all, and returns lacking with the holes that the peer gets too. It decides for each
+// pack, so that the budget also holds for a transfer that is cut. mayEcho is asked about the holes of one pack.
+func (b *echoBudget) fillHoles(all store.Range, lacking []store.Range, mayEcho func(holes []store.Range) bool) []store.Range {
+	holes := subtractRanges([]store.Range{all}, lacking)
+	var remaining []store.Range
+	for part := (store.Range{End: all.First}); part.End < all.End; {
+		if part = (store.Range{First: part.End, End: all.End}); all.Len() > backlogAlignment {
+			part.End = min(all.End, (part.First/backlogAlignment+1)*backlogAlignment)
+		}
+		partHoles := subtractRanges(clipRanges(holes, part.End), []store.Range{{End: part.First}})
+		holeCount := countPositions(partHoles)
+		b.pushedCount += part.Len() - holeCount
+		isAffordable := holeCount <= maxPackEchoBlocks && (b.echoCount+holeCount)*(schedule.EchoRatio-1) <= b.pushedCount
+		if holeCount > 0 && holeCount < part.Len() && isAffordable && mayEcho(partHoles) {
+			b.echoCount += holeCount
+		} else {
+			remaining = append(remaining, partHoles...)
+		}
 	}
-	if !mayEcho || len(lacking) == 0 || echoCount*(schedule.EchoRatio-1) > b.pushedCount {
-		return false
+	return subtractRanges([]store.Range{all}, remaining)
+}
+
+// isPeerAuthor reports whether the peer has written all blocks at positions. A new connection has no control.echo of those.
+func (d *Sender) isPeerAuthor(positions []store.Range) bool {
+	for _, part := range positions {
+		for position := part.First; position < part.End; position++ {
+			stored, _, err := d.server.getReader().readPack(position, store.DecodeValues)
+			if err != nil || string(stored.Blocks[position-stored.First].Author) != d.peerName {
+				return false
+			}
+		}
 	}
-	b.echoCount = echoCount
 	return true
 }
 

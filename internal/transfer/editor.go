@@ -42,7 +42,7 @@ func (e *blockEdits) countBytes() int {
 //
 // A base must have been live just before the block, or else a receiver may have dropped its value.
 // So the second of two concurrent edits has no base, as far as the value cache, the live versions and the preceding blocks show it.
-// Behind the end of the log a conflict may have been resolved since, so a block that arrived late has none either.
+// Behind the end of the log a conflict may have been resolved since, so a block that arrived late has one only if the value cache shows no conflict.
 type editor struct {
 	server    *Server
 	positions store.Range
@@ -70,6 +70,8 @@ type baseCandidate struct {
 	editTarget
 	position   uint64
 	baseNumber int
+	writer     block.Writer
+	isLate     bool
 }
 
 func hashKeyVersion(key []byte, version block.Version) uint64 {
@@ -82,7 +84,7 @@ func (s *Server) computeEdits(positions store.Range, scanCount uint64) []blockEd
 	size := 0
 	s.visitBlocks(positions, (*pack.Pack).DecodeValues, func(stored *store.LogPack, index int) bool {
 		position, b := stored.First+uint64(index), &stored.Blocks[index]
-		e.addBlock(position, stored.Hashes()[index], b, scanCount == 0 || !e.isLate(stored, index, scanCount))
+		e.addBlock(position, stored.Hashes()[index], b, scanCount > 0 && e.isLate(stored, index, scanCount))
 		if size += b.Size(); size >= maxEditorBytes {
 			e.results = e.results[:position+1-positions.First]
 		}
@@ -115,6 +117,7 @@ func (e *editor) tryBase(candidate baseCandidate, base []byte) {
 }
 
 // tryRecentBases tries and removes the bases that, by the value cache, only one operation has superseded. Those need no read of the index.
+// It also removes the other bases of late blocks.
 func (e *editor) tryRecentBases() {
 	names, isTried := make([]store.ValueName, len(e.bases)), make([]bool, len(e.bases))
 	for index, base := range e.bases {
@@ -128,7 +131,7 @@ func (e *editor) tryRecentBases() {
 	})
 	bases, candidates := e.bases[:0], e.candidates[:0]
 	for index := range isTried {
-		if !isTried[index] {
+		if !isTried[index] && !e.candidates[index].isLate {
 			bases, candidates = append(bases, e.bases[index]), append(candidates, e.candidates[index])
 		}
 	}
@@ -177,7 +180,7 @@ func (e *editor) isLate(stored *store.LogPack, index int, scanCount uint64) bool
 	return true
 }
 
-func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block, mayHaveBases bool) {
+func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block, isLate bool) {
 	result := &e.results[position-e.positions.First]
 	if result.hashPrefix = hash.ID().HashPrefix(); b.Size() > pack.MaxCompactRawBytes || slices.ContainsFunc(b.Operations, isTooLargeToEdit) {
 		return
@@ -188,12 +191,12 @@ func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block, mayH
 			continue
 		}
 		target := editTarget{operation.Value, &result.edits[i]}
-		if e.unedited = append(e.unedited, target); !mayHaveBases || !delta.IsStructured(operation.Value) {
+		if e.unedited = append(e.unedited, target); !delta.IsStructured(operation.Value) {
 			continue
 		}
 		for index := max(0, len(operation.Supersedes)-maxBaseCandidates); index < len(operation.Supersedes); index++ {
 			e.bases = append(e.bases, store.KeyVersion{Key: operation.Key, Version: operation.Supersedes[index]})
-			e.candidates = append(e.candidates, baseCandidate{target, position, index + 1})
+			e.candidates = append(e.candidates, baseCandidate{editTarget: target, position: position, baseNumber: index + 1, writer: b.Dot.Writer, isLate: isLate})
 			e.firstSuperseders[hashKeyVersion(operation.Key, operation.Supersedes[index])] = position
 		}
 	}
@@ -219,12 +222,17 @@ func (e *editor) dropUnsafeBases() {
 	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(e.bases[a].Key, e.bases[b].Key) })
 	var bases []store.KeyVersion
 	var candidates []baseCandidate
+	isRecent := e.server.config.Store.View().End <= e.positions.End+maxEditLagSegments*e.server.segments.segmentBlocks
 	for _, index := range order {
 		base, candidate := e.bases[index], e.candidates[index]
 		entries, err := e.server.config.Store.FindVersions(base.Key)
 		// An earlier version that is still live is concurrent with this operation.
 		isConcurrent := slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Position < candidate.position })
-		if err == nil && !isConcurrent && e.firstSuperseders[hashKeyVersion(base.Key, base.Version)] == candidate.position {
+		// Another writer's edit after these positions may have superseded that version. In older history most keys have such an edit, so there the scan decides.
+		mayBeResolved := isRecent && slices.ContainsFunc(entries, func(entry store.Entry) bool {
+			return entry.Position >= e.positions.End && entry.Dot.Writer != candidate.writer
+		})
+		if err == nil && !isConcurrent && !mayBeResolved && e.firstSuperseders[hashKeyVersion(base.Key, base.Version)] == candidate.position {
 			bases, candidates = append(bases, base), append(candidates, candidate)
 		}
 	}

@@ -13,8 +13,11 @@ import (
 const (
 	// editTimeout is the longest that a pack waits for the edits of its blocks.
 	editTimeout = 200 * time.Millisecond
-	// maxLiveEditBlocks limits one step behind the end of the log. A conflict in a longer backlog may have been resolved since.
-	maxLiveEditBlocks = 1024
+	// After a burst of up to maxEditLagSegments, a pack for a cellular link waits instead until one step takes editStallTimeout.
+	// Whole values have over twice the bytes, and their compression would take the CPU time that the edits need.
+	maxEditLagSegments, editStallTimeout = 16, 2 * time.Second
+	// editStepBlocks limits one step. A conflict that is over maxLiveEditBlocks behind the end of the log may have been resolved since.
+	editStepBlocks, maxLiveEditBlocks = 256, 1024
 	// sealInterval spaces the searches for a missing segment, and sealRetryDelay follows a failed write.
 	sealInterval, sealRetryDelay = time.Second, time.Minute
 )
@@ -67,46 +70,54 @@ func (s *Server) StepEncoder(ctx context.Context) bool {
 func (s *Server) extendOpenSegment(ctx context.Context, view *store.View) bool {
 	set := s.segments
 	set.mutex.Lock()
-	open, previous := set.open, set.previous
+	open := set.open
 	set.mutex.Unlock()
 	next := open.positions.End
 	if next >= view.End {
 		return false
 	}
 	// After a start or an import, the live pushes need the end of the log first.
-	if _, isStored := set.findFile(next, gainNone); isStored || view.End-next > 2*set.segmentBlocks {
+	if _, isStored := set.findFile(next, gainNone); isStored || view.End-next > maxEditLagSegments*set.segmentBlocks {
 		next = max(next, view.End-view.End%set.segmentBlocks)
 	}
+	var previous *segment
 	if next = max(next, view.Horizon.End); next != open.positions.End || next%set.segmentBlocks == 0 {
 		open, previous = &segment{positions: store.Range{First: next, End: next}, gain: open.gain}, open
 	}
-	open = s.extendSegment(ctx, *open, min(view.End, set.getSegmentEnd(next), next+maxLiveEditBlocks), view.End-next <= maxLiveEditBlocks)
+	open = s.extendSegment(ctx, *open, min(view.End, set.getSegmentEnd(next), next+editStepBlocks), view.End-next <= maxLiveEditBlocks)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	close(set.extended)
-	set.open, set.previous, set.extended, set.isOverdue = open, previous, make(chan struct{}), false
+	set.open, set.extended, set.stalledFor = open, make(chan struct{}), 0
+	if previous != nil {
+		set.closed = append(set.closed, previous)
+		set.trimClosed(maxUnsealedEditBytes)
+	}
 	return true
 }
 
 // waitForEdits returns once the edits below end are computed, or will not be in time, or are expected to have less than minGain.
-func (s *Server) waitForEdits(end uint64, minGain editGain) {
+// It reports false if the caller should wait again.
+func (s *Server) waitForEdits(end uint64, minGain editGain) bool {
 	set := s.segments
 	var timeout <-chan time.Time
 	for {
 		set.mutex.Lock()
-		open, extended, isOverdue := set.open, set.extended, set.isOverdue
+		open, extended, stalledFor := set.open, set.extended, set.stalledFor
 		set.mutex.Unlock()
 		if end <= open.positions.End {
-			return
+			return true
 		}
 		if s.config.Synchronous {
 			if !s.extendOpenSegment(context.Background(), s.config.Store.View()) {
-				return
+				return true
 			}
 			continue
 		}
-		if isOverdue || open.gain < minGain || end-open.positions.End > set.segmentBlocks {
-			return
+		lag := s.config.Store.View().End - open.positions.End
+		isBurst := minGain < gainLarge && lag > set.getPackBlocks() && lag <= maxEditLagSegments*set.segmentBlocks
+		if open.gain < minGain || stalledFor >= editStallTimeout || !isBurst && (stalledFor > 0 || end-open.positions.End > set.segmentBlocks) {
+			return true
 		}
 		if timeout == nil {
 			timeout = time.After(editTimeout)
@@ -115,9 +126,11 @@ func (s *Server) waitForEdits(end uint64, minGain editGain) {
 		case <-extended:
 		case <-timeout:
 			set.mutex.Lock()
-			set.isOverdue = set.extended == extended
-			set.mutex.Unlock()
-			return
+			defer set.mutex.Unlock()
+			if set.extended == extended {
+				set.stalledFor = max(set.stalledFor, stalledFor+editTimeout)
+			}
+			return !isBurst
 		}
 	}
 }
@@ -125,8 +138,18 @@ func (s *Server) waitForEdits(end uint64, minGain editGain) {
 // sealMissingSegment reports false if no segment is missing, or if the disk has too little room for one.
 func (s *Server) sealMissingSegment(ctx context.Context) (isSealed bool, err error) {
 	set, space := s.segments, s.config.Store.GetUnclaimedSpace()
+	hasRoom := space.CountBytesAbove(store.SpaceLow) >= space.ReserveBytes/4
+	defer func() {
+		set.mutex.Lock()
+		defer set.mutex.Unlock()
+		if hasRoom && err == nil {
+			set.trimClosed(maxUnsealedEditBytes)
+		} else {
+			set.trimClosed(0)
+		}
+	}()
 	positions := set.findMissing(s.config.Store.View())
-	if positions.Len() == 0 || space.CountBytesAbove(store.SpaceLow) < space.ReserveBytes/4 {
+	if positions.Len() == 0 || !hasRoom {
 		return false, nil
 	}
 	g := set.findRecent(positions.First)

@@ -78,10 +78,10 @@ func TestStalledEncoderDelaysOnlyOnePack(t *testing.T) {
 	relay := newTestServer(t)
 	relay.writeSmallPacks(10)
 	server, view := newAsynchronousServer(relay), relay.store.View()
-	if server.waitForEdits(view.End, gainSmall); !server.segments.isOverdue {
-		t.Fatal("isOverdue is false after a timeout, so the next pack would wait too")
+	if server.waitForEdits(view.End, gainSmall); server.segments.stalledFor == 0 {
+		t.Fatal("stalledFor is 0 after a timeout, so the next pack would wait too")
 	}
-	if server.extendOpenSegment(t.Context(), view); server.segments.isOverdue {
-		t.Error("isOverdue is true after a step of the encoder")
+	if server.extendOpenSegment(t.Context(), view); server.segments.stalledFor != 0 {
+		t.Error("stalledFor is not 0 after a step of the encoder")
 	}
 }

@@ -100,7 +100,7 @@ func (d *Sender) buildPack() (built *pack.Shared, hasGaps bool, err error) {
 	}
 	if built == nil {
 		built = new(pack.Shared)
-		d.runThrottled(d.server.config.Store.View().End-p.pending[0].First, func() { built.Pack, err = p.takePack(sizeLimit) })
+		d.runThrottled(d.server.config.Store.View().End-p.pending[0].First, nil, func() { built.Pack, err = p.takePack(sizeLimit) })
 	}
 	if hasGaps = len(p.gaps) > 0; hasGaps {
 		d.host.Queue(&wire.Gaps{Refs: p.gaps})

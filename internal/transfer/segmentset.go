@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +15,9 @@ import (
 
 // A relay keeps the newest maxSegmentCount segments, over two hours at peak load. After a longer absence, state is cheaper than blocks.
 const maxSegmentCount, maxSegmentFileBytes = 512, 512 << 20
+
+// maxUnsealedEditBytes limits the segments that stay in memory because a burst has outrun their sealing.
+const maxUnsealedEditBytes = 32 << 20
 
 // segmentSet lists a relay's segments. They are derived from the log, so the loss of one costs only bytes on the wire, until it
 // is built again. It is safe for concurrent use, and does no I/O under its mutex. See journal/stored-segments.md.
@@ -31,17 +35,33 @@ type segmentSet struct {
 	evictedEnd uint64
 	// requested is the position at which a catch-up has last lacked a segment.
 	requested uint64
-	// open follows the end of the log, and previous preceded it. extended is closed when they change.
-	open, previous *segment
-	extended       chan struct{}
-	// isOverdue holds from a timeout of a sender's wait for edits until the next change, so that a stalled disk delays no further pack.
-	isOverdue bool
+	// open follows the end of the log. closed has the one before it, and earlier ones until they are sealed. extended is closed when open changes.
+	open     *segment
+	closed   []*segment
+	extended chan struct{}
+	// stalledFor is how long a sender has waited for the next change, so that a stalled disk delays no further pack.
+	stalledFor time.Duration
+}
+
+// trimClosed keeps the last of closed, and up to maxBytes of those that wait to be sealed. It requires the mutex.
+func (s *segmentSet) trimClosed(maxBytes int) {
+	var kept []*segment
+	retainedFirst := s.getRetainedFirst(s.store.View())
+	for _, g := range slices.Backward(s.closed) {
+		_, isSealed := s.files[g.positions.End]
+		isWaiting := !isSealed && g.positions.End%s.segmentBlocks == 0 && g.positions.First >= retainedFirst
+		if len(kept) == 0 || isWaiting && g.editBytes < maxBytes {
+			kept, maxBytes = append(kept, g), maxBytes-g.editBytes
+		}
+	}
+	slices.Reverse(kept)
+	s.closed = kept
 }
 
 func newSegmentSet(config *Config) *segmentSet {
 	s := &segmentSet{
 		store: config.Store, fs: config.FS, directory: config.SegmentDirectory, segmentBlocks: cmp.Or(config.SegmentBlocks, defaultSegmentBlocks),
-		files: make(map[uint64]segmentFile), open: &segment{gain: gainLarge}, previous: new(segment), extended: make(chan struct{}),
+		files: make(map[uint64]segmentFile), open: &segment{gain: gainLarge}, extended: make(chan struct{}),
 		requested: math.MaxUint64,
 	}
 	names, _ := s.fs.List(s.directory) // The first segment creates the directory.
@@ -85,7 +105,7 @@ func (s *segmentSet) findFile(position uint64, minGain editGain) (file segmentFi
 func (s *segmentSet) findRecent(position uint64) *segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, g := range []*segment{s.open, s.previous} {
+	for _, g := range append([]*segment{s.open}, s.closed...) {
 		if g.positions.Contains(position) {
 			return g
 		}

@@ -3,7 +3,6 @@ package transfer
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -15,6 +14,9 @@ import (
 
 // WorkingInterval spaces the Working messages of a fetch that has nothing else to send yet.
 const WorkingInterval = 500 * time.Millisecond
+
+// maxUnthrottledSteps is how many steps in a row a plan may take without a bulk slot.
+const maxUnthrottledSteps = 4
 
 // Host is what a Sender needs of its session. Only Step calls it.
 type Host interface {
@@ -45,6 +47,8 @@ type Conditions struct {
 	IsLagging bool
 	// MayEcho allows a push to include a few of the peer's own blocks, so that it shares its pack.
 	MayEcho bool
+	// MayEchoBacklog allows the same in a backlog.
+	MayEchoBacklog bool
 	// MayResumeHeaders says that the peer has wire.CapabilityResumedHeaders.
 	MayResumeHeaders bool
 	// HasFanOut says that many relays get the same push as this peer, except for their own blocks.
@@ -77,6 +81,7 @@ type Sender struct {
 	server      *Server
 	host        Host
 	logger      *slog.Logger
+	peerName    string
 	isPeerRelay bool
 
 	encoder pack.StreamEncoder
@@ -101,6 +106,8 @@ type servedFetch struct {
 	mayResumeHeaders bool
 	// plan remains in PhaseFollowing only while the peer has blocks that this node lacks.
 	plan *dag.Plan
+	// emptyStepCount counts the steps of plan since the last one with a result.
+	emptyStepCount int
 	// hasCaughtUp says that CaughtUp has been sent. A later PhasePlanning needs no claims.
 	hasCaughtUp bool
 	// hasOfferedLayers ends the fetch at layerStart.
@@ -114,6 +121,8 @@ type servedFetch struct {
 	// segment is nil, or the one whose first segmentPackCount packs have been passed or sent last.
 	segment          *segment
 	segmentPackCount int
+	// push is the range of the last push, unless that was late.
+	push store.Range
 	// partialPush is the whole range of a push of which packer has a part. The next pack resets it.
 	partialPush store.Range
 	// claimed lists the positions of the open claim.
@@ -126,7 +135,7 @@ type servedFetch struct {
 
 // NewSender returns the sender of a new connection to the named relay or tablet.
 func (s *Server) NewSender(host Host, peerName string, isPeerRelay bool) *Sender {
-	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isPeerRelay: isPeerRelay, decoder: new(pack.StreamDecoder)}
+	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), peerName: peerName, isPeerRelay: isPeerRelay, decoder: new(pack.StreamDecoder)}
 	if d.flow.window = InitialWindowBytes; s.config.IsRelay && !isPeerRelay {
 		d.encoder.UseLongWindow()
 	}
@@ -214,9 +223,13 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 		return f.plan.Extend(f.cursor, subtractRanges([]store.Range{{First: f.cursor, End: all.End}}, lacking))
 	}
 	// A run of back references would end at the first block that is left out.
-	isCostly := all.Len() >= backlogAlignment || conditions.IsLagging || d.encoder.IsInRun()
-	if f.plan == nil && f.echoBudget.spend(all, lacking, conditions.MayEcho && isCostly) {
-		lacking = []store.Range{all}
+	isCostly := conditions.IsLagging || d.encoder.IsInRun()
+	if f.plan == nil {
+		mayEcho := conditions.MayEcho && isCostly || conditions.MayEchoBacklog && all.Len() >= backlogAlignment
+		lacking = f.echoBudget.fillHoles(all, lacking, func([]store.Range) bool { return mayEcho })
+	}
+	if !conditions.IsLagging {
+		f.push = all
 	}
 	if conditions.HasFanOut && !conditions.IsLagging && len(lacking) > 0 && lacking[0] != all {
 		f.partialPush = all
@@ -264,7 +277,15 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 	}
 	var step dag.Step
 	f.plan.MaxAskCount = d.Size.GetRefLimit()
-	d.runThrottled(f.plan.End()-f.plan.Cursor(), func() { step, err = f.plan.Next() })
+	// The peer paces the steps that send or ask, so only a long walk is bulk work.
+	if f.emptyStepCount++; f.emptyStepCount <= maxUnthrottledSteps {
+		step, err = f.plan.Next()
+	} else {
+		d.runThrottled(f.plan.End()-f.plan.Cursor(), nil, func() { step, err = f.plan.Next() })
+	}
+	if len(step.Send)+len(step.Ask) > 0 || step.Done {
+		f.emptyStepCount = 0
+	}
 	d.lastDiscovery, d.isPlanDone = f.plan.SaveProgress(), step.Done
 	if len(step.Send) > 0 {
 		d.offerLayers(step.Send[0].First)
@@ -288,15 +309,16 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		if f.cursor = f.plan.Cursor(); f.hasOfferedLayers {
 			f.cursor = min(f.cursor, f.layerStart)
 		}
-		// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
 		all := store.Range{First: step.Send[0].First, End: step.Send[len(step.Send)-1].End}
 		foreign := d.subtractEcho(d.subtractDropped(all), f.cursor)
 		f.packer.pending = subtractRanges(foreign, subtractRanges([]store.Range{all}, step.Send))
-		mayEcho := conditions.MayEcho && all.Len() >= backlogAlignment && slices.Equal(f.packer.pending, foreign)
 		if !f.request.IsExclusive && !f.hasCaughtUp {
 			d.claimPending(conditions)
-		} else if f.echoBudget.spend(all, f.packer.pending, mayEcho) {
-			f.packer.pending = []store.Range{all}
+		} else if conditions.MayEchoBacklog && all.Len() >= backlogAlignment {
+			// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
+			f.packer.pending = f.echoBudget.fillHoles(all, f.packer.pending, func(holes []store.Range) bool {
+				return d.isPeerAuthor(subtractRanges(holes, subtractRanges([]store.Range{all}, foreign)))
+			})
 		}
 	case step.Done:
 		d.finishPlan()
@@ -407,14 +429,16 @@ func (d *Sender) SaveDiscovery(isFetching bool) *dag.Progress {
 	}
 }
 
-// runThrottled runs step, which is part of the work on blockCount blocks, unless it must be tried again.
+// runThrottled runs step, which is part of the work on blockCount blocks, unless unneeded is closed first. It reports false if it must be tried again.
 //
 // Bulk work for tablets shares a few slots. The run queue then stays short for handshakes, uploads,
 // live packs and the streams to relays, which carry the live traffic of all their tablets.
-func (d *Sender) runThrottled(blockCount uint64, step func()) {
+func (d *Sender) runThrottled(blockCount uint64, unneeded <-chan struct{}, step func()) bool {
 	if blockCount <= maxSharedLiveBlocks || d.isPeerRelay {
 		step()
-	} else if !d.server.runInBulkSlot(step) {
+	} else if !d.server.runInBulkSlot(unneeded, step) {
 		d.host.Queue(&wire.Working{}) // The peer would otherwise turn to a standby.
+		return false
 	}
+	return true
 }

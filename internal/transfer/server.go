@@ -108,10 +108,17 @@ func (s *Server) leaseBulkSlot() (release func()) {
 // HasIdleCores reports whether at most half of the bulk slots are taken.
 func (s *Server) HasIdleCores() bool { return 2*len(s.bulkSlots) <= cap(s.bulkSlots) }
 
-// runInBulkSlot reports false, without running step, if no slot is free within WorkingInterval.
-func (s *Server) runInBulkSlot(step func()) bool {
+// runInBulkSlot reports false, without running step, if no slot is free within WorkingInterval. It skips step once unneeded is closed.
+func (s *Server) runInBulkSlot(unneeded <-chan struct{}, step func()) bool {
+	select {
+	case <-unneeded:
+		return true
+	default:
+	}
 	select {
 	case s.bulkSlots <- struct{}{}:
+	case <-unneeded:
+		return true
 	case <-time.After(WorkingInterval):
 		return false
 	}

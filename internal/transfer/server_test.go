@@ -176,9 +176,9 @@ func TestHungBulkStepFreesItsSlot(t *testing.T) {
 	relay := newTestServer(t)
 	relay.bulkSlots = make(chan struct{}, 1)
 	hasRun := false
-	relay.runInBulkSlot(func() {
+	relay.runInBulkSlot(nil, func() {
 		for attempt := 0; attempt < 60 && !hasRun; attempt++ {
-			relay.runInBulkSlot(func() { hasRun = true })
+			relay.runInBulkSlot(nil, func() { hasRun = true })
 		}
 	})
 	if !hasRun || len(relay.bulkSlots) != 0 {
@@ -193,7 +193,7 @@ func TestHungHoldersDoNotKeepTheBulkSlots(t *testing.T) {
 	for range cap(s.bulkSlots) {
 		releases = append(releases, s.AcquireBulkSlot())
 	}
-	for attempt := 0; !s.runInBulkSlot(func() {}); attempt++ {
+	for attempt := 0; !s.runInBulkSlot(nil, func() {}); attempt++ {
 		if attempt == 20 {
 			t.Fatalf("no bulk slot became free in %d attempts", attempt)
 		}
