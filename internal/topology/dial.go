@@ -54,8 +54,8 @@ type Dial struct {
 	probedLink *Link
 	// isSearch marks a tablet's dial of a relay for which any other relay would do.
 	isSearch bool
-	// isForLostRelay marks a dial of dialQueuedRelay.
-	isForLostRelay bool
+	// isForLostRelay marks a dial of dialQueuedRelay, and isSpare one of dialSpareRelay.
+	isForLostRelay, isSpare bool
 	// briefTimeout, unless it is zero, is when the planner cancels a dial that has no TCP connection.
 	briefTimeout time.Duration
 	// handshakeDeadline is zero before StartHandshake.

@@ -329,6 +329,30 @@ func TestTabletDialsOneSpareRelayWhenBothAreOverdue(t *testing.T) {
 	}
 }
 
+func TestSpareDialDoesNotWaitForAPausedRelay(t *testing.T) {
+	network := newTestNetwork(t)
+	network.silentAddresses = map[string]bool{}
+	for index := range 5 {
+		network.addNode(fmt.Sprint("relay-", index), fmt.Sprintf("relay-%d:1", index), "relay-0:1")
+	}
+	tablet := network.addNode("tablet", "", "relay-0:1")
+	network.runFor(5 * time.Second)
+	for address := range network.byAddress {
+		network.silentAddresses[address] = true
+	}
+	for _, link := range tablet.links {
+		tablet.SetReport(link, tree.Report{IsOverdue: true})
+	}
+	if network.runFor(maxRedialDelay / 4); len(tablet.dials) != 1 {
+		t.Fatalf("the tablet has %d dials, expected 1", len(tablet.dials))
+	}
+	network.silentAddresses = map[string]bool{tablet.dials[0].Address: true}
+	isNew := func(link *Link) bool { return !link.report.IsOverdue }
+	if network.runFor(maxRedialDelay / 2); !slices.ContainsFunc(tablet.links, isNew) {
+		t.Errorf("the tablet has links to %v, expected a new one", tablet.listPeers())
+	}
+}
+
 func TestTieBreakAgreesAtBothEnds(t *testing.T) {
 	network := newTestNetwork(t)
 	first, second := network.addNode("a", "a:1"), network.addNode("b", "b:1")

@@ -149,14 +149,17 @@ func (p *Planner) dialRelays(linkCount, missingCount int, now time.Time) {
 	}
 }
 
-// dialSpareRelay dials one relay, unless a dial is under way. The link may only have stalled.
+// dialSpareRelay dials one relay, unless another dial will probably give a link soon. It also waits for its own previous dial
+// while that has no TCP connection, since the link may only have stalled. It does not wait for a relay that accepts and stays silent.
 func (p *Planner) dialSpareRelay(now time.Time) {
-	if slices.ContainsFunc(p.dials, func(dial *Dial) bool { return dial.entry.failureCount == 0 }) ||
-		slices.ContainsFunc(p.links, func(link *Link) bool { return link.state == linkAwaitingHello }) {
+	if p.countPendingDials(now, (*addressEntry).isRelay) > 0 || p.countHandshakes(now) > 0 ||
+		slices.ContainsFunc(p.dials, func(dial *Dial) bool { return dial.isSpare && dial.handshakeDeadline.IsZero() }) {
 		return
 	}
 	if candidates := p.listDialable(now, (*addressEntry).isRelay); len(candidates) > 0 && p.isDue(p.relays.lastDialTime.Add(relayDialInterval), now) {
-		p.dialEntry(p.chooseRelay(candidates), now)
+		if dial := p.dialEntry(p.chooseRelay(candidates), now); dial != nil {
+			dial.isSpare = true
+		}
 		p.relays.lastDialTime = now
 	}
 }

@@ -118,6 +118,9 @@ func (t *Tree) checkLag(now time.Time) {
 	if silence := t.getConfirmedSilence(now); silence >= lagTolerance {
 		lag, isLinkUp = max(lag, silence), true
 	}
+	if t.isUpstreamUnresponsive(now) {
+		lag, isLinkUp = max(lag, lagTolerance<<d.doublings), true
+	}
 	if len(ahead) > 0 && t.hasConfirmingVotes() {
 		lag, isLinkUp = max(lag, lagTolerance), true
 	}

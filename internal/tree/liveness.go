@@ -56,6 +56,8 @@ type liveness struct {
 	probedAt time.Time
 	// pausePingAt is the time of the last ping that followed a pause of the upstream's stream.
 	pausePingAt time.Time
+	// pausePongAt is the time of the first pong after such a ping.
+	pausePongAt time.Time
 	pingNumber  uint64
 	// timedPing is the number of the oldest unanswered ping, or 0. It was queued at timedPingAt.
 	timedPing   uint64
@@ -137,6 +139,9 @@ func (e *Edge) HandlePing(now time.Time, m *wire.Ping) {
 // every timeout adds a multiple of it, so a ping that met one stall of 4 s would otherwise add 16 s to them.
 func (e *Edge) HandlePong(now time.Time, m *wire.Pong) bool {
 	l := &e.liveness
+	if l.pausePongAt.Before(l.pausePingAt) {
+		l.pausePongAt = now
+	}
 	if l.timedPing == 0 || m.Number != l.timedPing {
 		return false
 	}

@@ -7,13 +7,15 @@ import (
 
 // When a NAT drops a tablet's connections, its standby dies with its upstream, and only a new connection helps. A live
 // stream shows that long before FailoverTimeout: it pauses, and a ping is overdue. If that holds for every relay, the
-// overlay dials a spare one. The tablet fails over early only to a connection that was opened after the ping, which
-// proves that the link works. After a mere stall the old stream resumes first, and nothing changes.
+// overlay dials a spare one. The tablet fails over early to a connection that was opened after the ping, which proves that
+// the link works, or to a standby that has answered well before the upstream. After a mere stall both resume together.
 const (
 	// maxStreamPause is twice the interval at which a relay pushes to a distant tablet.
 	maxStreamPause = 600 * time.Millisecond
 	// overdueMargin, plus the round trip, is how long the answer to that ping may take.
 	overdueMargin = maxStreamPause / 3
+	// maxPongSkew, plus the round trip, is how much later than a standby the upstream may answer that ping. It covers a retransmission.
+	maxPongSkew = maxStreamPause
 )
 
 // getPauseDeadline returns when a tablet pings its relays if its upstream sends nothing more. That happens once after each
@@ -64,5 +66,20 @@ func (e *Edge) isOverdue(now time.Time) bool {
 func (e *Edge) isSuperseded(now time.Time) bool {
 	return e.isOverdue(now) && slices.ContainsFunc(e.tree.edges, func(other *Edge) bool {
 		return other.isRelay && other.connectedAt.After(e.liveness.pausePingAt) && other.LastReceived.After(other.connectedAt)
+	})
+}
+
+// isUpstreamUnresponsive reports whether a tablet's upstream has left the ping unanswered for maxPongSkew since a standby answered it.
+// The stream must be live, and that standby must have more blocks. Otherwise the ping or its answer may only be queued behind a transfer.
+// The limit doubles with lagTolerance.
+func (t *Tree) isUpstreamUnresponsive(now time.Time) bool {
+	upstream := t.upstream
+	if upstream == nil || !upstream.isOverdue(now) || !upstream.IsStreamDrained || upstream.IsLagging() {
+		return false
+	}
+	return slices.ContainsFunc(t.edges, func(e *Edge) bool {
+		pongAt := e.liveness.pausePongAt
+		return pongAt.After(upstream.liveness.pausePingAt) && now.Sub(pongAt) >= maxPongSkew<<t.lag.doublings+upstream.liveness.roundTrip &&
+			e.OfferAge > 0 && e.LeadBlocks > 0 && t.isUsable(e) && e.GetLiveness(now) == LivenessResponsive
 	})
 }

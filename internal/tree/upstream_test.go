@@ -70,3 +70,46 @@ func TestPausedStreamFailsOverOnlyToANewerConnection(t *testing.T) {
 		t.Error("the new connection did not take over")
 	}
 }
+
+func TestTabletLeavesAnUpstreamThatIgnoresThePingWhichItsStandbyAnswers(t *testing.T) {
+	const roundTrip, step, never = 100 * time.Millisecond, 50 * time.Millisecond, time.Hour
+	const pongDelay = maxStreamPause + roundTrip
+	ahead := Delivery{OfferAge: step, LeadBlocks: 1}
+	for name, test := range map[string]struct {
+		// The pong delays count from the last byte of the stream.
+		upstreamPongDelay, standbyPongDelay time.Duration
+		standby                             Delivery
+		doublings                           int
+		isCatchingUp                        bool
+		expectedFailoverDelay               time.Duration
+	}{
+		"the upstream is paused":       {never, pongDelay, ahead, 0, false, pongDelay + maxPongSkew + roundTrip},
+		"so was the previous one":      {never, pongDelay, ahead, 1, false, pongDelay + 2*maxPongSkew + roundTrip},
+		"its pong is retransmitted":    {pongDelay + maxPongSkew, pongDelay, ahead, 0, false, never},
+		"the link stalls":              {2*time.Second + maxPongSkew, 2 * time.Second, ahead, 0, false, never},
+		"the standby has no new block": {never, pongDelay, Delivery{}, 0, false, never},
+		"the tablet is catching up":    {never, pongDelay, ahead, 0, true, never},
+	} {
+		tablet := New(startTime, "tablet", false)
+		upstream, standby := addRelay(tablet, "first", roundTrip), addRelay(tablet, "second", roundTrip)
+		pauseTime, failoverDelay := startTime.Add(time.Second), never
+		upstream.LastReceived, upstream.LastActivity, standby.Delivery = pauseTime, pauseTime, test.standby
+		upstream.IsStreamDrained, tablet.lag.doublings, tablet.lag.lastLag = !test.isCatchingUp, test.doublings, pauseTime
+		for elapsed := step; elapsed < FailoverTimeout && failoverDelay == never; elapsed += step {
+			now := pauseTime.Add(elapsed)
+			for e, delay := range map[*Edge]time.Duration{upstream: test.upstreamPongDelay, standby: test.standbyPongDelay} {
+				if elapsed == delay {
+					e.LastReceived = now
+					e.HandlePong(now, &wire.Pong{Number: e.liveness.pingNumber})
+				}
+			}
+			tablet.Check(now)
+			if tablet.Update(now); tablet.upstream == standby {
+				failoverDelay = elapsed
+			}
+		}
+		if failoverDelay != test.expectedFailoverDelay {
+			t.Errorf("%s: the standby took over after %v, expected %v", name, failoverDelay, test.expectedFailoverDelay)
+		}
+	}
+}
