@@ -23,20 +23,6 @@ type carriedVersion struct {
 // pendingVersions has the versions that the earlier blocks of a record write. Those that they supersede have no operation.
 type pendingVersions map[carriedVersion]pendingVersion
 
-// committedKeys has the live versions of keys before a record. A lookup passes each version that the index has yet to compact away.
-type committedKeys map[string][]Entry
-
-// findCommitted fills c, unless it is nil.
-func (s *Store) findCommitted(c committedKeys, key []byte) (live []Entry, err error) {
-	live, found := c[string(key)]
-	if !found {
-		if live, err = s.state.FindCommittedVersions(key); err == nil && c != nil {
-			c[string(key)] = live
-		}
-	}
-	return live, err
-}
-
 type pendingVersion struct {
 	author    []byte
 	operation *block.Operation
@@ -56,7 +42,8 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 	if err := merged.DecodeValues(); err != nil {
 		return err
 	}
-	pending, committed := make(pendingVersions), make(committedKeys)
+	pending, committed := make(pendingVersions), new(committedKeys)
+	defer committed.close()
 	for index := range merged.Blocks {
 		content, hash := &merged.Blocks[index], &merged.Hashes()[index]
 		isBlind := !needsOutcomes(*content) || defect.IsEnabled(defect.BlindCarrier)
@@ -103,10 +90,14 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 }
 
 // findCarryOutcome returns the outcome of operation index of content after the latest commit and pending, and the committed
-// live versions of its key. A carrier needs no hash.
-func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int, pending pendingVersions, committed committedKeys) (outcome state.CarryOutcome, live []Entry, err error) {
+// live versions of its key. A carrier needs no hash. pending and committed may be nil.
+func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index int, pending pendingVersions, committed *committedKeys) (outcome state.CarryOutcome, live []Entry, err error) {
+	if committed == nil {
+		committed = new(committedKeys)
+		defer committed.close()
+	}
 	key, version := content.Operations[index].Key, content.GetVersion(index, hash)
-	if live, err = s.findCommitted(committed, key); err != nil {
+	if live, err = committed.findVersions(s.state, key); err != nil {
 		return 0, nil, err
 	}
 	isLive := func(version block.Version) bool {
@@ -147,7 +138,7 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 		isSuperseded, err = s.state.IsSkippedVersion(key, version)
 	}
 	if !isSuperseded && err == nil {
-		isSuperseded, err = s.isAbsentSuperseded(key, version, origin)
+		isSuperseded, err = s.isAbsentSuperseded(key, version, origin, committed)
 	}
 	if isSuperseded {
 		outcome = state.OutcomeObsolete

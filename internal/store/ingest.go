@@ -173,6 +173,8 @@ func (s *Store) classify(p *pack.Pack, stagesUndecided bool) (*classification, e
 	if classes.miscounted, err = s.findMiscounted(p, classes); err != nil {
 		return nil, err
 	}
+	var committed committedKeys
+	defer committed.close()
 	nextPosition := s.frontier.End
 	for i, hash := range p.Table {
 		if i < p.ExternalCount {
@@ -183,7 +185,7 @@ func (s *Store) classify(p *pack.Pack, stagesUndecided bool) (*classification, e
 		// The versions of the carriers behind an undecided one join its query.
 		if state := classes.states[i]; err == nil && stagesUndecided && (state == stateToMerge || state == stateToStage && len(s.ListUndecided()) > 0) {
 			var isUndecided bool
-			if isUndecided, err = s.isBlockUndecided(p, i-p.ExternalCount); isUndecided {
+			if isUndecided, err = s.isBlockUndecided(p, i-p.ExternalCount, &committed); isUndecided {
 				classes.states[i] = stateToStage
 			}
 		}

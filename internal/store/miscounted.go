@@ -60,14 +60,16 @@ func (s *Store) lacksWriteOf(p *pack.Pack, index int) (bool, error) {
 		return false, err
 	}
 	content, hash := &p.Blocks[index], &p.Hashes()[index]
+	var committed committedKeys
+	defer committed.close()
 	for i, operation := range content.Operations {
 		if operation.Purged {
 			continue
 		}
-		outcome, _, err := s.findCarryOutcome(content, hash, i, nil, nil)
+		outcome, _, err := s.findCarryOutcome(content, hash, i, nil, &committed)
 		isSuperseded := outcome != state.OutcomeAdded
 		if !isSuperseded && err == nil {
-			isSuperseded, err = s.isAbsentSuperseded(operation.Key, content.GetVersion(i, hash), content.Dot)
+			isSuperseded, err = s.isAbsentSuperseded(operation.Key, content.GetVersion(i, hash), content.Dot, &committed)
 		}
 		if !isSuperseded || err != nil {
 			return err == nil, err

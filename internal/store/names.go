@@ -60,11 +60,13 @@ func (s *Store) PutNames(sets []KeyNames) error {
 // hasForgotten. origin is the dot of the block that wrote it. A zero origin is decided by the name alone.
 // The result is exact while the caller excludes commits, as it does under commitMutex.
 func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot) (bool, error) {
-	entries, err := s.state.FindCommittedEntries(key)
+	var committed committedKeys
+	defer committed.close()
+	entries, err := committed.findEntries(s.state, key)
 	if err != nil || slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version == version }) {
 		return false, err
 	}
-	return s.isAbsentSuperseded(key, version, origin)
+	return s.isAbsentSuperseded(key, version, origin, &committed)
 }
 
 // hasRecentName reports whether a snapshot of the latest commit would name a version of key. The caller holds commitMutex.
@@ -78,16 +80,16 @@ func (s *Store) hasRecentName(key []byte, version block.Version) (bool, error) {
 }
 
 // isAbsentSuperseded is IsSuperseded for a version that is not live.
-func (s *Store) isAbsentSuperseded(key []byte, version block.Version, origin block.Dot) (_ bool, err error) {
-	names, err := s.state.NewNameReader()
+func (s *Store) isAbsentSuperseded(key []byte, version block.Version, origin block.Dot, committed *committedKeys) (_ bool, err error) {
+	names, err := committed.openNames(s.state)
 	if err != nil {
 		return false, err
 	}
-	defer func() { err = errors.Join(err, names.Close()) }()
+	defer func() { err = errors.Join(err, names.GetError()) }()
 	if isNamed := names.IsNamed(key, version); isNamed || origin.IsLegacy() {
 		return isNamed, nil
 	}
-	entries, err := s.state.FindCommittedEntries(key)
+	entries, err := committed.findEntries(s.state, key)
 	if err != nil {
 		return false, err
 	}

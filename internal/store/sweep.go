@@ -26,9 +26,11 @@ func (s *Store) sweepStaging() (bool, error) {
 		return true, s.restagePack()
 	}
 	reader := s.getStagingReader()
-	reader.HasHole, reader.IsUndecided = s.frontier.CoversZeroDot(), s.isBlockUndecided
+	var committed committedKeys
+	reader.HasHole = s.frontier.CoversZeroDot()
+	reader.IsUndecided = func(p *pack.Pack, index int) (bool, error) { return s.isBlockUndecided(p, index, &committed) }
 	record, err := s.sweeper.Step(area, reader, s.frontier.End)
-	if err != nil {
+	if committed.close(); err != nil {
 		return false, err
 	}
 	// The merge writes the blocks a second time.

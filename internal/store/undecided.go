@@ -194,21 +194,23 @@ func listLaterVersions(entries []Entry, version block.Version) (later []block.Ve
 }
 
 // isBlockUndecided is isCarrierUndecided for block index of p.
-func (s *Store) isBlockUndecided(p *pack.Pack, index int) (bool, error) {
+func (s *Store) isBlockUndecided(p *pack.Pack, index int, committed *committedKeys) (bool, error) {
 	if len(s.frontier.Holes) == 0 {
 		return false, nil
 	}
 	if err := p.DecodeKeys(); err != nil {
 		return false, err
 	}
-	return s.isCarrierUndecided(&p.Blocks[index])
+	return s.isCarrierUndecided(&p.Blocks[index], committed)
 }
 
 // isOriginalUndecided is isCarrierUndecided for a carrier of block index of p, which has format 1.
 func (s *Store) isOriginalUndecided(p *pack.Pack, index int) (bool, error) {
 	carrier := p.Blocks[index]
 	carrier.Origin = &block.Origin{HashPrefix: p.Hashes()[index].ID().HashPrefix()}
-	return s.isCarrierUndecided(&carrier)
+	var committed committedKeys
+	defer committed.close()
+	return s.isCarrierUndecided(&carrier, &committed)
 }
 
 // carryCheck finds the undecided versions in all carriers of one local carry, so that they share a query.
@@ -219,8 +221,10 @@ type carryCheck struct {
 
 // add checks carriers before their commit. The caller holds commitMutex.
 func (c *carryCheck) add(s *Store, carriers []*block.Block) error {
+	var committed committedKeys
+	defer committed.close()
 	for i := 0; i < len(carriers) && len(s.frontier.Holes) > 0; i++ {
-		if isUndecided, err := s.isCarrierUndecided(carriers[i]); err != nil {
+		if isUndecided, err := s.isCarrierUndecided(carriers[i], &committed); err != nil {
 			return err
 		} else if isUndecided {
 			c.err = ErrUndecided
@@ -230,7 +234,7 @@ func (c *carryCheck) add(s *Store, carriers []*block.Block) error {
 }
 
 // isCarrierUndecided reports whether content is a carrier that would add an undecided version. The caller holds commitMutex.
-func (s *Store) isCarrierUndecided(content *block.Block) (isUndecided bool, err error) {
+func (s *Store) isCarrierUndecided(content *block.Block, committed *committedKeys) (isUndecided bool, err error) {
 	if !content.IsCarrier() {
 		return false, nil
 	}
@@ -239,17 +243,17 @@ func (s *Store) isCarrierUndecided(content *block.Block) (isUndecided bool, err 
 	if s.countsDot(content.Origin.Dot) {
 		falseWriter = content.Origin.Dot.Writer
 	}
-	names, err := s.state.NewNameReader()
+	names, err := committed.openNames(s.state)
 	if err != nil {
 		return false, err
 	}
-	defer func() { err = errors.Join(err, names.Close()) }()
+	defer func() { err = errors.Join(err, names.GetError()) }()
 	for i, operation := range content.Operations {
 		version := content.GetVersion(i, nil)
 		if !names.MayHaveLost(operation.Key, MakeName(version)) {
 			continue
 		}
-		outcome, live, err := s.findCarryOutcome(content, nil, i, nil, nil)
+		outcome, live, err := s.findCarryOutcome(content, nil, i, nil, committed)
 		if err != nil {
 			return false, err
 		}

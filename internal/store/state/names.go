@@ -125,6 +125,9 @@ func (m *Memtable) appendNames(names []Name, index int, end uint64) []Name {
 	return names
 }
 
+// minHotNames is the number of names in the memtables from which a NameReader sorts those of a key only once.
+const minHotNames = 32
+
 // NameReader reads the names of one view. It is fastest for ascending keys, and is not safe for concurrent use.
 // After a failed read its results are incomplete, so the caller checks GetError before it uses them.
 type NameReader struct {
@@ -136,6 +139,9 @@ type NameReader struct {
 	// recent has the names of key in tables, and prefix starts its keys in the index.
 	key, prefix, indexKey []byte
 	recent, newest        NameSet
+	// hotNames has the earlier values of recent.Names with at least minHotNames, by key. isHot says that the current one is among them.
+	hotNames map[string][]Name
+	isHot    bool
 }
 
 // NewNameReader returns a reader of the latest commit, for a caller that excludes commits.
@@ -195,7 +201,15 @@ func (r *NameReader) selectKey(key []byte) {
 	if bytes.Equal(key, r.key) {
 		return
 	}
-	r.key, r.prefix, r.recent.Names = append(r.key[:0], key...), keyspace.AppendKeyName(r.prefix[:0], keyspace.Names, key), r.recent.Names[:0]
+	r.key, r.prefix = append(r.key[:0], key...), keyspace.AppendKeyName(r.prefix[:0], keyspace.Names, key)
+	buffer := r.recent.Names[:0]
+	if r.isHot {
+		buffer = nil
+	}
+	if r.recent.Names, r.isHot = r.hotNames[string(key)]; r.isHot {
+		return
+	}
+	r.recent.Names = buffer
 	keyHash := hashKey(key)
 	r.db.mutex.RLock()
 	for _, table := range r.tables {
@@ -205,6 +219,12 @@ func (r *NameReader) selectKey(key []byte) {
 	}
 	r.db.mutex.RUnlock()
 	r.recent.Sort()
+	if r.isHot = len(r.recent.Names) >= minHotNames; r.isHot {
+		if r.hotNames == nil {
+			r.hotNames = make(map[string][]Name)
+		}
+		r.hotNames[string(key)] = r.recent.Names
+	}
 }
 
 // isAtKey takes the result of a move of the iterator, and reports whether that has reached an entry of the selected key.

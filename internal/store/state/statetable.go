@@ -49,6 +49,8 @@ type memtableEntry struct {
 	removal bool
 	// isRepeated says that the version was live already, so it may have another entry, here or in the index.
 	isRepeated bool
+	// isTrailing marks the removal of an obsolete operation. Those follow all other entries of the live chain, so no merge passes them.
+	isTrailing bool
 }
 
 func (t *stateTable) getEntry(link uint32) *memtableEntry { return t.entries.getElement(link - 1) }
@@ -89,8 +91,10 @@ func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry mem
 	for i, version := range operation.Supersedes {
 		// A recent version that is not live was superseded by a concurrent write already.
 		// An obsolete operation adds no entry of its own, and the live chain of a key is never empty.
-		if isObsolete || !isInChain[i] && (t.isRepeated[i] || !isRecent(version.HashPrefix)) {
-			t.push(chains, memtableEntry{version: version, offset: entry.offset, removal: true})
+		if removal := (memtableEntry{version: version, offset: entry.offset, removal: true}); isObsolete {
+			t.pushTrailing(chains, removal)
+		} else if !isInChain[i] && (t.isRepeated[i] || !isRecent(version.HashPrefix)) {
+			t.push(chains, removal)
 		}
 	}
 	if !isObsolete {
@@ -111,11 +115,22 @@ func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
 	chains.live = uint32(t.entries.length)
 }
 
+func (t *stateTable) pushTrailing(chains *versionChains, entry memtableEntry) {
+	// The entry is appended first, since that may move the elements to which link points.
+	entry.isTrailing = true
+	t.entries.appendElement(entry)
+	link, added := &chains.live, uint32(t.entries.length)
+	for *link != 0 && !t.getEntry(*link).isTrailing {
+		link = &t.getEntry(*link).next
+	}
+	t.getEntry(added).next, *link = *link, added
+}
+
 // supersede reports, for each of the ascending versions, whether the live chain has an entry or a removal for it. A repeated entry
 // sets isRepeated instead. The result is valid until the next call. It walks the chain once, since both it and versions grow with the lag of a hot key's writers.
 func (t *stateTable) supersede(chains *versionChains, versions []block.Version, offset uint32) []bool {
 	t.isInChain, t.isRepeated = append(t.isInChain[:0], make([]bool, len(versions))...), append(t.isRepeated[:0], make([]bool, len(versions))...)
-	for link, remainingCount := &chains.live, len(versions); *link != 0 && remainingCount > 0; {
+	for link, remainingCount := &chains.live, len(versions); *link != 0 && remainingCount > 0 && !t.getEntry(*link).isTrailing; {
 		entry := t.getEntry(*link)
 		index, isListed := slices.BinarySearchFunc(versions, entry.version, block.Version.Compare)
 		if isListed && entry.isRepeated {
