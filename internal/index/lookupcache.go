@@ -12,6 +12,9 @@ const maxIdleIterators = 4
 // maxAbsentKeyBytes admits block IDs, which a sender looks up at every step while it lacks its peer's heads.
 const maxAbsentKeys, maxAbsentKeyBytes = 1024, 32
 
+// maxCachedValues holds the context entries of four starts of each of 4,000 devices, in about 2 MB.
+const maxCachedValues = 16 << 10
+
 // lookupCache spares point lookups the opening of a table of every overlapping run,
 // which costs several times the seek. It is valid for one set of tables.
 type lookupCache struct {
@@ -20,6 +23,8 @@ type lookupCache struct {
 	generation uint64
 	idle       []*Iterator
 	absentKeys map[string]struct{}
+	// values has results of GetCached.
+	values map[string][]byte
 	// ingestionCount is the number of ingestions in progress.
 	ingestionCount atomic.Int32
 }
@@ -44,7 +49,7 @@ func (c *lookupCache) isCurrent(generation uint64) bool {
 func (c *lookupCache) invalidate() {
 	c.mutex.Lock()
 	idle := c.idle
-	c.idle, c.absentKeys = nil, nil
+	c.idle, c.absentKeys, c.values = nil, nil, nil
 	c.generation++
 	c.mutex.Unlock()
 	for _, iterator := range idle {
@@ -70,6 +75,27 @@ func (c *lookupCache) recordAbsent(key []byte, generation uint64) {
 		c.absentKeys = make(map[string]struct{})
 	}
 	c.absentKeys[string(key)] = struct{}{}
+}
+
+// GetCached is Get for short keys and values that are read many times between two runs. The result must not be modified.
+func (d *DB) GetCached(key string) ([]byte, error) {
+	c := &d.lookups
+	c.mutex.Lock()
+	value, found := c.values[key]
+	generation := c.generation
+	if c.mutex.Unlock(); found && !d.catalog.blocksReads.Load() {
+		return value, nil
+	}
+	value, err := d.Get([]byte(key))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && c.isCurrent(generation) {
+		if c.values == nil || len(c.values) == maxCachedValues {
+			c.values = make(map[string][]byte)
+		}
+		c.values[key] = value
+	}
+	return value, err
 }
 
 // BorrowedIterator is an iterator that ends with Release instead of Close.

@@ -28,6 +28,11 @@ func TestLookupsSeeCommitsAndReleaseTables(t *testing.T) {
 		if err != nil || !iterator.SeekPrefixGE(key) || iterator.Value()[0] != value || iterator.Release() != nil {
 			t.Fatalf("the iterator misses run %d (error %v)", value, err)
 		}
+		for range 2 {
+			if cached, err := db.GetCached(string(key)); err != nil || cached[0] != value {
+				t.Fatalf("GetCached returns %v after run %d (error %v)", cached, value, err)
+			}
+		}
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		names, err := disk.List("/")

@@ -48,8 +48,9 @@ func (m *Memtable) findRecentEntry(writer block.Writer) *causal.Entry {
 	return nil
 }
 
+// readContextEntry is cached, since a state merge looks up the writer of each version.
 func (d *DB) readContextEntry(writer block.Writer) (causal.Entry, error) {
-	value, err := d.index.Get([]byte(causal.Merged.MakeKey(writer)))
+	value, err := d.index.GetCached(causal.Merged.MakeKey(writer))
 	return causal.DecodeEntry(writer, value), err
 }
 
