@@ -244,3 +244,101 @@ func TestSkippedRowDefeatsAnOlderTicketOfAnotherNode(t *testing.T) {
 	_, err := tablet.Put(newTicketContext(t, tablet, false), "order", []byte("11"))
 	requireNoError(t, err)
 }
+
+func TestChangedRowMergesWithAnOfflinePatch(t *testing.T) {
+	const first, second = `{"status":"open","site":{"zip":1,"street":"a"},"price":1.0}`, `{"price": 1.00, "site": {"street": "b"}, "status": "open"}`
+	relay, tablet := openEditingNodes(t, first)
+	patchDocument(t, tablet, "order", `{"status":"completed"}`, nil)
+	for i := range 20 {
+		expectImport(t, relay, nil, 1, 1, makePutRow("order", fmt.Sprintf(`{"status":"open","site":{"street":"%d"}}`, i)))
+	}
+	expectImport(t, relay, nil, 1, 1, makePutRow("order", second))
+	expectImport(t, relay, nil, 1, 0, makePutRow("order", second))
+	requireValue(t, relay, "order", second)
+	if document := expectDocument(t, relay, "order", `{"price":1.00,"site":{"street":"b"},"status":"open"}`, 1, 0); document.WriterCount > 10 {
+		t.Errorf("the document has %d writers, expected at most 10", document.WriterCount)
+	}
+	copyHistory(t, tablet, relay)
+	expectDocument(t, relay, "order", `{"price":1.00,"site":{"street":"b"},"status":"completed"}`, 2, 0)
+	expectImport(t, relay, nil, 1, 0, makePutRow("order", second))
+	expectImport(t, relay, dagkv.ErrConditionFailed, 0, 0, makePutRow("order", first))
+}
+
+func TestRepeatedRowKeepsALaterEdit(t *testing.T) {
+	relay, tablet := openEditingNodes(t, `{"technician":"ana"}`)
+	row := dagkv.Operation{Key: "order", Value: []byte(`{"technician":"ben"}`), Previous: []byte(`{"technician":"ana"}`)}
+	expectImport(t, relay, nil, 1, 1, row)
+	copyHistory(t, relay, tablet)
+	patchDocument(t, tablet, "order", `{"technician":"cleo"}`, nil)
+	copyHistory(t, tablet, relay)
+	expectImport(t, relay, nil, 1, 0, row)
+	expectDocument(t, relay, "order", `{"technician":"cleo"}`, 1, 0)
+	// After another imported edit the row is no repeat.
+	expectImport(t, relay, nil, 2, 2, dagkv.Operation{Key: "order", Patch: []byte(`{"technician":"ana"}`)}, row)
+	expectDocument(t, relay, "order", `{"technician":"ben"}`, 1, 0)
+}
+
+func TestRevertedRowsCanBeImportedAgain(t *testing.T) {
+	const first, second, third = `{"a": 1, "b": 1}`, `{"b": 1, "a": 2}`, `{"a": 2, "b": 3}`
+	for _, row := range []dagkv.Operation{makePutRow("order", third), {Key: "order", Value: []byte(third), Previous: []byte(second)}} {
+		t.Run(fmt.Sprint("previous=", row.Previous != nil), func(t *testing.T) {
+			relay, tablet := openEditingNodes(t, first)
+			expectImport(t, relay, nil, 1, 1, makePutRow("order", second))
+			copyHistory(t, relay, tablet)
+			requireNoError(t, importRows(t.Context(), tablet, row))
+			copyHistory(t, tablet, relay)
+			for _, err := range relay.Revert(t.Context(), dagkv.RevertOptions{Author: "tablet", Since: time.Now().Add(-time.Hour)}) {
+				requireNoError(t, err)
+			}
+			if expectDocument(t, relay, "order", `{"b":1,"a":2}`, 1, 0); row.Previous == nil {
+				requireValue(t, relay, "order", second)
+			}
+			expectImport(t, relay, nil, 1, 1, row)
+		})
+	}
+}
+
+func TestRevertKeepsTheLeavesThatALaterImportHasRepeated(t *testing.T) {
+	relay, tablet := openEditingNodes(t, `{"a":1,"b":1}`)
+	requireNoError(t, importRows(t.Context(), tablet, makePutRow("order", `{"a":2,"b":1}`)))
+	copyHistory(t, tablet, relay)
+	expectImport(t, relay, nil, 1, 1, makePutRow("order", `{"a":2,"b":2}`))
+	for _, err := range relay.Revert(t.Context(), dagkv.RevertOptions{Author: "tablet", Since: time.Now().Add(-time.Hour)}) {
+		requireNoError(t, err)
+	}
+	requireValue(t, relay, "order", `{"a":2,"b":2}`)
+}
+
+func TestRowWithTheChecksumOfAPatchedOriginIsRefused(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	putValue(t, node, "part", `{"serial":"plumless"}`)
+	patchDocument(t, node, "part", `{"serial":"unknown"}`, nil)
+	expectImport(t, node, nil, 1, 0, makePutRow("part", `{"serial":"plumless"}`))
+	expectImport(t, node, dagkv.ErrConditionFailed, 0, 0, makePutRow("part", `{"serial":"buckeroo"}`))
+}
+
+func TestDelayedPatchLineKeepsASupersededLeafOfASlowClock(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	slowMillis, value := uint64(time.Now().Add(-time.Hour).UnixMilli()), []byte(`{"status":"later"}`)
+	conflicttest.ImportVersions(t, node, "before", slowMillis, value)
+	ctx := newTicketContext(t, node, true)
+	conflicttest.ImportVersions(t, node, "after", slowMillis, value)
+	for key, conflictCount := range map[string]int{"before": 0, "after": 1} {
+		for i := range 3 {
+			patchDocument(t, node, key, fmt.Sprintf(`{"note":%d}`, i), nil)
+		}
+		requireNoError(t, importRows(ctx, node, dagkv.Operation{Key: key, Add: map[string]int64{"/count": 1}},
+			dagkv.Operation{Key: key, Patch: []byte(`{"status":"first"}`)}, dagkv.Operation{Key: key, Patch: []byte(`{"status":"second"}`)}))
+		expectDocument(t, node, key, `{"status":"second","note":2,"count":1}`, 1, conflictCount)
+	}
+}
+
+func TestChangedRowDefeatsAnOlderPatchOfAnUnchangedLeaf(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	conflicttest.ImportVersions(t, node, "order", uint64(time.Now().Add(-time.Hour).UnixMilli()), []byte(`{"status":"open","due":1}`))
+	ctx := newTicketContext(t, node, true)
+	expectImport(t, node, nil, 1, 1, makePutRow("order", `{"status":"open","due":2}`))
+	if err := importRows(ctx, node, dagkv.Operation{Key: "order", Patch: []byte(`{"status":"abandoned"}`)}); !errors.Is(err, dagkv.ErrStaleTicket) {
+		t.Errorf("the older patch returned %v, expected ErrStaleTicket", err)
+	}
+}

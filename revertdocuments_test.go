@@ -1,6 +1,7 @@
 package dagkv_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,4 +46,31 @@ func TestRepeatedRevertOfOwnWritesAddsNoVersionBesideAConflict(t *testing.T) {
 			t.Fatalf("the outcome is %s, expected %s", outcome, expected)
 		}
 	}
+}
+
+// A node cannot tell the first of many reverted puts from an offline put of that time, so the members of either stay a conflict.
+func TestLatePatchOfTheFirstOfManyRevertedPutsChangesOnlyItsLeaves(t *testing.T) {
+	nodes := openOfflineNodes(t, newTestFleet(t))
+	relay, faulty, tablet := nodes[0], nodes[1], nodes[2]
+	putValue(t, relay, "order", `{"technician":"ana","status":"open"}`)
+	copyHistory(t, relay, faulty)
+	for i := range 100 {
+		if putValue(t, faulty, "order", fmt.Sprintf(`{"technician":"nobody %d","status":"open"}`, i)); i == 0 {
+			copyHistory(t, faulty, tablet)
+		}
+	}
+	copyHistory(t, faulty, relay)
+	revertOrder(t, relay, "left", time.Unix(1, 0))
+	waitForLaterClock(t, relay, "order")
+	patchDocument(t, tablet, "order", `{"status":"completed"}`, nil)
+	copyHistory(t, tablet, relay)
+	revertOrder(t, relay, "left", time.Unix(1, 0))
+	conflict := expectDocument(t, relay, "order", `{"technician":"ana","status":"completed"}`, 2, 1).Conflicts[0]
+	if expected := `{"technician":"nobody 0","status":"completed"}`; conflict.Path != "" || string(conflict.Value) != expected {
+		t.Errorf("the conflict is %+v, expected the whole value %s", conflict, expected)
+	}
+	patchDocument(t, relay, "order", `{"status":"invoiced"}`, nil)
+	versions := expectDocument(t, relay, "order", `{"technician":"ana","status":"invoiced"}`, 2, 1).Versions
+	applyOperations(t, relay, dagkv.Operation{Key: "order", Patch: []byte("{}"), IfVersions: versions})
+	expectDocument(t, relay, "order", `{"technician":"ana","status":"invoiced"}`, 1, 0)
 }

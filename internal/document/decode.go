@@ -22,7 +22,10 @@ type stampDecoder struct {
 	nodeCount int
 }
 
-var stampFieldNames = [...]string{"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", "recent", revertStampName}
+var stampFieldNames = [...]string{
+	"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", "recent",
+	"undone_times", "object", "row", revertStampName, importStampName,
+}
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
 func (d *Document) parseStamps(stamps []byte) (isValid bool) {
@@ -51,7 +54,12 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 		return !s.hasFailed
 	}
 	d.origin, d.revertStamp = s.readOrigin(getField("base")), s.readRevertStamp(getField(revertStampName))
+	if imported := s.readRevertStamp(getField(importStampName)); imported != nil {
+		d.revertStamp = &RevertStamp{RestoresPut: true, Text: imported.Text}
+	}
+	d.digests = digestStamps{s.readDigest(getField("object")), s.readDigest(getField("row"))}
 	s.readUndoneOrigins(getField("undone"))
+	s.readUndoneTimes(getField("undone_times"))
 	s.readWriters(getField("writers"), getField("last"))
 	s.visitElements(getField("recent"), s.readRecentTimes)
 	var root entry

@@ -59,11 +59,14 @@ type Document struct {
 	origin Origin
 	// undoneOrigins are the reverted puts and deletes whose late patches merge too, the newest first.
 	undoneOrigins []Origin
-	members       memberList
-	vector        versionVector
+	// undoneTimes has the times of the further reverted puts and deletes, which undoneOrigins omits.
+	undoneTimes timeRange
+	members     memberList
+	vector      versionVector
 	// lastEdits has the dot of the patch that wrote each merged version.
 	lastEdits   []Dot
 	revertStamp *RevertStamp
+	digests     digestStamps
 	// hasStamps says that the parsed value has the member StampsName.
 	hasStamps bool
 	// isResolved says that the visible values and the conflicts follow from the entries. Merge leaves that to the next read.
@@ -101,7 +104,7 @@ func (d *Document) Parse(value []byte, versionTime uint64) error {
 		}
 	}
 	if d.hasStamps = stamps != nil; !d.hasStamps {
-		d.origin.checksum = computeChecksum(object)
+		d.origin.checksum, d.digests.object.digest = computeChecksum(object), computeDigest(object)
 	} else if !d.parseStamps(stamps) {
 		return fmt.Errorf("%w: its member %q is reserved for stamps, and has something else", ErrNotDocument, StampsName)
 	}
@@ -194,9 +197,13 @@ func (d *Document) IsUnchangedBy(value []byte) bool {
 	}
 	object := other.EncodeObject()
 	if other.hasStamps {
-		other.origin.checksum = computeChecksum(object)
+		other.origin.checksum, other.digests.object.digest = computeChecksum(object), computeDigest(object)
 	}
-	return other.origin.checksum == d.origin.checksum && d.HasEditsToKeep() || areValuesEqual(object, d.EncodeObject())
+	isBase := other.digests.object.digest == d.digests.object.digest
+	if d.digests.object.digest == 0 {
+		isBase = other.origin.checksum == d.origin.checksum // An earlier release has written the stamps.
+	}
+	return isBase && d.HasEditsToKeep() || areValuesEqual(object, d.EncodeObject())
 }
 
 // EncodeObject returns the visible JSON object, without its stamps.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -106,7 +108,8 @@ func TestStoredForm(t *testing.T) {
 	} {
 		var compact bytes.Buffer
 		requireNoError(t, json.Compact(&compact, []byte(test.value)))
-		expected := strings.Replace(test.expected, "BASE", fmt.Sprintf(`"base":[7,%d]`, uint64(crc32.ChecksumIEEE(compact.Bytes()))+1), 1)
+		base := fmt.Sprintf(`"base":[7,%d],"object":[0,%d]`, uint64(crc32.ChecksumIEEE(compact.Bytes()))+1, xxhash.Sum64(compact.Bytes())%(1<<53-1)+1)
+		expected := strings.Replace(test.expected, "BASE", base, 1)
 		if stored := patchValues(t, Dot{1, 100}, test.options, test.value); stored != expected {
 			t.Errorf("%s: got %s, expected %s", test.name, stored, expected)
 		}

@@ -16,10 +16,12 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 	}
 	if d.origin.Matches(other.origin) {
 		d.origin.checksum = cmp.Or(d.origin.checksum, other.origin.checksum)
+		d.digests.mergeStamps(other.digests)
 	} else if !d.alignOrigins(&other, value, versionTime) {
 		return false, nil
 	}
 	d.AddUndoneOrigins(other.undoneOrigins...)
+	d.AddUndoneTimes(other.undoneTimes.first, other.undoneTimes.last)
 	forkedWriters := slices.Concat(d.listCoveredWriters(other.lastEdits), other.listCoveredWriters(d.lastEdits))
 	for _, member := range other.members.All() {
 		d.mergeMember(&other, d.members.ensureCopy(member), member, forkedWriters)

@@ -31,13 +31,16 @@ type Patch struct {
 	IsNewEdit bool
 	// YieldsToHigherRanks makes a patch with a previous value leave a conflict where it would fail with ErrLowerRank.
 	YieldsToHigherRanks bool
-	// IsConcurrent says that p may be older than the document. Its edits then replace nothing, so the loser of each leaf is a conflict.
-	IsConcurrent bool
+	// ConcurrentBefore says that p may be older than the edits before that time. It replaces none of them, so the loser of each leaf is a conflict.
+	ConcurrentBefore uint64
 
 	object, previous []byte
 	isWhole          bool
-	root             pathOptions
-	additions        []addition
+	// comparesText makes a leaf differ from its previous value also in the escapes of strings and the notation of numbers.
+	comparesText bool
+	root         pathOptions
+	additions    []addition
+	rowDigest    uint64
 }
 
 // pathOptions has the options of one member of a patch, and of its descendants.
@@ -72,7 +75,7 @@ func parsePointer(pointer string) ([]string, error) {
 
 // ParsePatch validates options, and aliases their JSON.
 func ParsePatch(options PatchOptions) (patch *Patch, err error) {
-	patch = &Patch{object: []byte("{}"), isWhole: options.IsWhole}
+	patch = &Patch{object: []byte("{}"), isWhole: options.IsWhole, rowDigest: computeRowDigest(&options)}
 	if options.Object != nil {
 		if patch.object, err = parseCallerObject(options.Object); err != nil {
 			return nil, fmt.Errorf("the patch %w", err)

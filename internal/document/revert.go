@@ -16,6 +16,8 @@ type Reversion struct {
 	isChanged bool
 	// formerBases has, for each undone edit that had set a leaf, the base that an addition would have had without it.
 	formerBases map[undoneSet]Dot
+	// digests are those of Document without the undone versions. It is nil before the first Undo.
+	digests *digestStamps
 	// failure is the first error of Undo, which Finish returns.
 	failure error
 }
@@ -31,7 +33,13 @@ func (r *Reversion) IsChanged() bool { return r.isChanged }
 // Undo removes the remaining entries that the version after has added to before, the merge of what it superseded, and restores those that they replaced.
 func (r *Reversion) Undo(after, before *Document) {
 	if r.failure = cmp.Or(r.failure, before.expandHiddenLeaves()); r.formerBases == nil {
-		r.formerBases = make(map[undoneSet]Dot)
+		r.formerBases, r.digests = make(map[undoneSet]Dot), new(r.Document.digests)
+	}
+	if r.digests.object == after.digests.object {
+		r.digests.object = before.digests.object
+	}
+	if r.digests.row == after.digests.row {
+		r.digests.row = before.digests.row
 	}
 	for _, member := range before.members.All() {
 		after.members.ensureMember(member.name, member.quotedName)
@@ -179,6 +187,12 @@ func (r *Reversion) Finish(dot Dot) error {
 	}
 	if err := cmp.Or(r.failure, d.expandHiddenLeaves()); err != nil {
 		return err
+	}
+	if r.digests.object != d.digests.object {
+		d.digests.object.setDigest(r.digests.object.digest, dot)
+	}
+	if r.digests.row != d.digests.row {
+		d.digests.row.setDigest(r.digests.row.digest, dot)
 	}
 	for _, member := range d.members.All() {
 		r.countAdditions(member, true)

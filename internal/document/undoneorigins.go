@@ -13,11 +13,35 @@ func NewTombstoneOrigin(originTime uint64) Origin { return Origin{originTime, co
 
 // HasUndoneOrigin reports whether a revert has undone the put or delete origin, so that its patches merge with d.
 func (d *Document) HasUndoneOrigin(origin Origin) bool {
-	return slices.ContainsFunc(d.undoneOrigins, origin.Matches)
+	return slices.ContainsFunc(d.undoneOrigins, origin.Matches) || d.HasUndoneTime(origin)
+}
+
+// timeRange includes both times. The zero value is empty.
+type timeRange struct{ first, last uint64 }
+
+// HasUndoneTime reports whether d knows only that origin has the time of undone writes. It may be an offline put that nobody has reverted.
+// So a patch of it merges, and must also stay a conflict as a whole.
+func (d *Document) HasUndoneTime(origin Origin) bool {
+	return origin.time >= max(d.undoneTimes.first, 1) && origin.time <= d.undoneTimes.last &&
+		!d.origin.Matches(origin) && !slices.ContainsFunc(d.undoneOrigins, origin.Matches)
+}
+
+// HasUndoneTimes reports whether HasUndoneTime may hold for any origin.
+func (d *Document) HasUndoneTimes() bool { return d.undoneTimes.last > 0 }
+
+// AddUndoneTimes is AddUndoneOrigins for all origins with times from first to last.
+func (d *Document) AddUndoneTimes(first, last uint64) {
+	if last == 0 || first > last {
+		return
+	}
+	if d.HasUndoneTimes() {
+		first, last = min(first, d.undoneTimes.first), max(last, d.undoneTimes.last)
+	}
+	d.undoneTimes = timeRange{first, last}
 }
 
 // HasUndoneOrigins reports whether HasUndoneOrigin holds for any origin.
-func (d *Document) HasUndoneOrigins() bool { return len(d.undoneOrigins) > 0 }
+func (d *Document) HasUndoneOrigins() bool { return len(d.undoneOrigins) > 0 || d.HasUndoneTimes() }
 
 // AddUndoneOrigins makes the patches of origins, which are reverted puts and deletes, merge with d and with its later patches.
 func (d *Document) AddUndoneOrigins(origins ...Origin) {
@@ -61,7 +85,9 @@ func (d *Document) canAdopt(other *Document) bool {
 			return false
 		}
 	}
-	return other.IsPatched() && d.HasUndoneOrigin(other.origin)
+	// A version that stays live beside the patch that has merged it is no sign of a cloned writer.
+	isMerged := d.HasUndoneTime(other.origin) && len(other.lastEdits) > 0 && len(d.listCoveredWriters(other.lastEdits)) == len(other.lastEdits)
+	return other.IsPatched() && !other.IsImportedPut() && !isMerged && d.HasUndoneOrigin(other.origin)
 }
 
 // alignOrigins prepares the merge of other, which is parsed from value, and has another origin than d. It reports false if they do not merge.
@@ -126,4 +152,18 @@ func (s *stampDecoder) readUndoneOrigins(array []byte) {
 			d.undoneOrigins = append(d.undoneOrigins, s.readOrigin(element))
 		}
 	})
+}
+
+// appendUndoneTimes appends a comma and a member, or nothing for an empty range.
+func (e *stampEncoder) appendUndoneTimes(times timeRange) {
+	if times.last > 0 {
+		e.appendText(`,"undone_times":[`).appendNumber(times.first).appendText(",").appendNumber(times.last).appendText("]")
+	}
+}
+
+func (s *stampDecoder) readUndoneTimes(array []byte) {
+	if array != nil {
+		tuple := s.readTuple(array)
+		s.document.AddUndoneTimes(s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime))
+	}
 }

@@ -258,9 +258,33 @@ func mergeVersions(merged *document.Document, winnerValue []byte, live []store.E
 	}
 	unmerged, err = mergeLosers(merged, live[1:], readContent)
 	if err == nil && merged.HasUndoneOrigins() {
-		return mergeLosers(merged, unmerged, readContent) // A late patch of an undone put merges only after a version that names that put.
+		unmerged, err = mergeLosers(merged, unmerged, readContent) // A late patch of an undone put merges only after a version that names that put.
+	}
+	if err == nil && merged.HasUndoneTimes() && len(live) > 1 {
+		return addUncertainVersions(merged, winnerValue, live, unmerged, readContent)
 	}
 	return unmerged, err
+}
+
+// addUncertainVersions returns unmerged with the versions that have merged only by the time of their origin, so that their other members stay conflicts.
+func addUncertainVersions(merged *document.Document, winnerValue []byte, live, unmerged []store.Entry, readContent ContentReader) (conflicts []store.Entry, err error) {
+	var parsed document.Document
+	for i, entry := range slices.Backward(live) {
+		content := store.Content{Value: winnerValue}
+		if last := len(unmerged) - 1; last >= 0 && unmerged[last].Version == entry.Version {
+			conflicts, unmerged = append(conflicts, entry), unmerged[:last]
+			continue
+		} else if i > 0 {
+			if content, err = readContent(entry); err != nil {
+				return nil, err
+			}
+		}
+		if parsed.Parse(content.Value, entry.Version.Time) == nil && merged.HasUndoneTime(parsed.GetOrigin()) {
+			conflicts = append(conflicts, entry)
+		}
+	}
+	slices.Reverse(conflicts)
+	return conflicts, nil
 }
 
 func mergeLosers(merged *document.Document, losers []store.Entry, readContent ContentReader) (unmerged []store.Entry, err error) {

@@ -46,6 +46,7 @@ func (t *Table) Import(
 		return 0, err
 	}
 	im := &importer{table: t, batchSize: batchSize, raceGuard: t.NewRaceGuard(ctx), reportSkippedRow: reportSkippedRow, firstPatchPosition: math.MaxUint64}
+	im.backdatedKeys = make(map[string]bool)
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			im.mutex.Lock()
@@ -100,6 +101,8 @@ type importer struct {
 	hasSkippedValue bool
 	// hasUnchangedRow says that a row needed no write.
 	hasUnchangedRow bool
+	// backdatedKeys has the keys for which hasBackdatedWrite has held.
+	backdatedKeys map[string]bool
 }
 
 func (im *importer) add(ctx context.Context, operation api.Operation) error {

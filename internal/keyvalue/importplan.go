@@ -103,7 +103,7 @@ func needsVersions(row *api.Operation) bool {
 // planRows plans a prefix of rows. Unless readsKeys, it expects keys without a value, and ends at the first patch.
 func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTime time.Time, readsKeys bool) *importPlan {
 	p := &importPlanner{importer: im, indexes: make(map[string]int)}
-	p.patcher = patcher{table: im.table, startTime: startTime}
+	p.patcher = patcher{table: im.table, startTime: startTime, importer: im}
 	if readsKeys {
 		p.isPatched, p.hasSkippedValue = make(map[string]bool), im.hasSkippedValue
 	} else if slices.ContainsFunc(rows, func(row api.Operation) bool { return needsVersions(&row) }) {
@@ -142,6 +142,8 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 			}
 			if p.isPatched[row.Key] = isPatch(row); isPatch(row) {
 				patchedBytes += len(operation.Value)
+			} else {
+				patchedBytes += len(operation.Value) - len(row.Value)
 			}
 		}
 		p.addOperation(row, operation)

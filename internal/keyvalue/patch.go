@@ -70,10 +70,8 @@ type patcher struct {
 	table *Table
 	// startTime dates the edits, so that a wait does not make them newer than a write that starts meanwhile.
 	startTime time.Time
-	// isNewEdit is that of document.Patch.
-	isNewEdit bool
-	// importGuard is that of an import, or nil.
-	importGuard *store.RaceGuard
+	// importer is nil unless the patches are rows of an import.
+	importer *importer
 	// isStale says that a condition has failed because the versions of a patched key had changed.
 	isStale bool
 	// usedDots are those of the operations whose conditions have held.
@@ -96,7 +94,7 @@ type patchBatch struct {
 
 // writePatches writes a valid batch that has at least one patch.
 func (t *Table) writePatches(ctx context.Context, guard *store.RaceGuard, operations []api.Operation, commitTime time.Time) (*store.Write, error) {
-	batch := &patchBatch{patcher: patcher{table: t, startTime: instance.GetWriteTime(ctx), isNewEdit: true}, operations: operations}
+	batch := &patchBatch{patcher: patcher{table: t, startTime: instance.GetWriteTime(ctx)}, operations: operations}
 	predecessors, leaveQueue := t.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	t.waitForCommitTime(ctx, commitTime)
@@ -164,7 +162,7 @@ func (p *patcher) buildOperation(ctx context.Context, target *store.Operation, o
 		if err != nil {
 			return err
 		}
-		patch.IsNewEdit, patch.YieldsToHigherRanks = p.isNewEdit, !p.isNewEdit
+		patch.IsNewEdit, patch.YieldsToHigherRanks = p.importer == nil, p.importer != nil
 		applyPatch := func(live []store.Entry) (err error) {
 			hasEdits, err = p.applyPatch(target, operation, patch, live)
 			return convertDocumentError(operation.Key, err)
@@ -189,14 +187,21 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 	if (len(live) == 0 || live[0].Deleted) && patch.IgnorePrevious() && !isConditional(operation) {
 		unmerged = live // The caller has edited a value that somebody has deleted meanwhile, so the delete stays a conflict.
 	}
-	// A version that has merged after the ticket and is dated before it may be a later write of a slow clock. Previous tells which leaves that has changed.
-	patch.IsConcurrent = operation.Previous == nil && slices.ContainsFunc(live, func(entry store.Entry) bool {
-		return !entry.Deleted && p.importGuard.IsProtected(entry.Position, entry.Version.Time) && !p.importGuard.IsProtectedTime(entry.Version.Time)
-	})
+	if p.importer != nil {
+		if merged.HasImportedRow(patch) && !operation.Overwrite {
+			return false, nil // The edits that have followed the row must stay.
+		}
+		if err := p.importer.protectBackdatedEdits(patch, operation, live); err != nil {
+			return false, err
+		}
+	}
 	used := p.selectDot(&merged, operation.Key, patch, live)
 	result, err := merged.Apply(patch, used.next, namesVersions(operation))
 	if err != nil {
 		return false, err
+	}
+	if p.importer != nil && result.HasEdits {
+		merged.RecordImportedRow(patch, used.next)
 	}
 	if target.Value, err = merged.EncodeStored(api.MaxValueBytes); err != nil {
 		return false, err

@@ -30,11 +30,13 @@ const minUndonePuts, sharedUndonePuts = 8, 4096
 type undoneWrites struct {
 	origins []document.Origin
 	edits   map[document.Origin]document.EditSet
+	// firstUnreadTime and lastUnreadTime bound the times of the selected versions that exceed the limits. The latter is 0 if there is none.
+	firstUnreadTime, lastUnreadTime uint64
 	// hasRestoredOrigin says that one of the selected versions that they supersede has the origin of the result.
 	hasRestoredOrigin bool
 }
 
-func (d *documentReverter) listUndoneWrites() (undoneWrites, error) {
+func (d *documentReverter) listUndoneWrites(target block.Version) (undoneWrites, error) {
 	d.walk.Start(d.table.Store, d.key, d.live)
 	var parsed document.Document
 	undone := undoneWrites{edits: make(map[document.Origin]document.EditSet)}
@@ -64,11 +66,16 @@ func (d *documentReverter) listUndoneWrites() (undoneWrites, error) {
 		}
 		d.walk.AddPending(step.SupersededVersions)
 	}
+	if pending := d.walk.Pending; len(pending) > 0 {
+		// Each stored version after target is selected.
+		undone.firstUnreadTime, undone.lastUnreadTime = max(d.getSinceMillis(), target.Time+1), pending[len(pending)-1].Time
+	}
 	return undone, nil
 }
 
 func (u *undoneWrites) addToDocument(restored *document.Document) {
 	restored.AddUndoneOrigins(u.origins...)
+	restored.AddUndoneTimes(u.firstUnreadTime, u.lastUnreadTime)
 	for origin, edits := range u.edits {
 		if restored.HasUndoneOrigin(origin) {
 			restored.AddUndoneEdits(edits)
@@ -76,7 +83,7 @@ func (u *undoneWrites) addToDocument(restored *document.Document) {
 	}
 }
 
-// mergeLatePatches adds to merged those of versions that are patches of an origin which it has undone, and returns them.
+// mergeLatePatches adds to merged those of versions that are patches of an origin which it has undone, and returns those that need not stay conflicts.
 func (d *documentReverter) mergeLatePatches(merged *document.Document, versions []block.Version) (late []block.Version, err error) {
 	var parsed document.Document
 	for i := 0; i < len(versions) && merged.HasUndoneOrigins(); i++ {
@@ -87,7 +94,7 @@ func (d *documentReverter) mergeLatePatches(merged *document.Document, versions 
 		}
 		if err != nil {
 			return nil, err
-		} else if isMerged {
+		} else if isMerged && !merged.HasUndoneTime(parsed.GetOrigin()) {
 			late = append(late, versions[i])
 		}
 	}

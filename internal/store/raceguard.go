@@ -48,6 +48,9 @@ func (g *RaceGuard) IsProtectedTime(timeMillis uint64) bool {
 	return g != nil && int64(timeMillis) >= g.protectedFrom.UnixMilli()
 }
 
+// GetProtectedMillis returns the first time for which IsProtectedTime holds.
+func (g *RaceGuard) GetProtectedMillis() uint64 { return uint64(max(g.protectedFrom.UnixMilli(), 0)) }
+
 // IsProtected reports whether a write at a log position, dated timeMillis, may be newer than the request. g may be nil.
 func (g *RaceGuard) IsProtected(position, timeMillis uint64) bool {
 	return g != nil && position >= g.startPosition && (g.KeepsBackdated && position >= g.AwaitedEnd || g.IsProtectedTime(timeMillis))
@@ -64,7 +67,7 @@ func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, writes *wr
 		return nil
 	}
 	for _, entry := range live {
-		if !g.IsProtected(entry.Position, entry.Version.Time) || g.isOwnBlock(entry.Dot) {
+		if !g.IsProtected(entry.Position, entry.Version.Time) || g.IsOwnBlock(entry.Dot) {
 			continue
 		}
 		if g.IsProtectedTime(entry.Version.Time) && !time.Now().Before(g.protectedFrom) &&
@@ -81,7 +84,8 @@ func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, writes *wr
 	return writes.confirmations.checkKey(operation.Key, g)
 }
 
-func (g *RaceGuard) isOwnBlock(dot block.Dot) bool {
+// IsOwnBlock reports whether the request has written the block of dot. None of its writes may be in progress.
+func (g *RaceGuard) IsOwnBlock(dot block.Dot) bool {
 	ranges := g.ownSequences[dot.Writer]
 	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > dot.Sequence })
 	return index < len(ranges) && ranges[index].Contains(dot.Sequence)

@@ -10,6 +10,6 @@
 
 **Cost.** The node no longer has the version from before the ticket, so each leaf that the line changes in that key gets a conflict, also one that the late version had not edited.
 
-**Still open.** A third write has superseded that version before the line arrives. Or the ticket is of another node or run, and has no position: a slow clock's later write then equals, byte for byte, an earlier write that the import is meant to replace.
+**Still open.** The ticket is of another node or run, and has no position: a slow clock's later write then equals, byte for byte, an earlier write that the import is meant to replace.
 
 **Tests.** `TestDelayedPatchLineKeepsALaterLeafOfASlowClock`.

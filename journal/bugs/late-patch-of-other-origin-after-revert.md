@@ -17,6 +17,6 @@ They replace the leaves of the restored put, unless those have a higher rank. Th
 
 **Cost.** About 27 B per undone origin in each later version. A node of 2bb644c reads such versions as it always did, so until its upgrade it shows a late patch of a reverted put whole, where newer nodes merge it. Its patches drop `undone`.
 
-**Still open.** A late patch wins whole if it builds on a put beyond those limits, has stamps of 47eee03, or if the revert has deleted the key or restored something other than a UTF-8 object. Those values have no room for stamps.
+**Still open.** A late patch wins whole if it has stamps of 47eee03, or if the revert has deleted the key or restored something other than a UTF-8 object. Those values have no room for stamps.
 
 **Tests.** `cases/reverts/reverted_put_hides_offline_completion.py`, `offline_patch_brings_back_earlier_reverted_put.py`, `RunRevertHistory`, `TestLatePatchOfAnUndonePutChangesOnlyItsLeaves`, `TestLatePatchOfAnUndonePutReplacesTheRestoredLeaves`.
