@@ -12,7 +12,7 @@ import (
 func (r *NameReader) FindKeyAfter(key []byte) []byte {
 	// 0x01 sorts after the terminator of key, and before every longer key.
 	r.indexKey = append(keyspace.AppendKeyPrefix(r.indexKey[:0], keyspace.Names, key), 1)
-	if isValid := r.iterator.SeekGE(r.indexKey); !isValid {
+	if isValid := r.seekForward(r.indexKey); !isValid {
 		r.isAtKey(isValid)
 		return nil
 	}
@@ -31,9 +31,9 @@ func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry) (cha
 		return 0
 	}
 	// The new floor is at least every stored one, so this order is that of the index.
-	isValid := names.iterator.SeekGE(names.prefix)
+	isValid := names.seekForward(names.prefix)
 	isFloorStored := false
-	for ; names.isAtKey(isValid); isValid = names.iterator.Next() {
+	for ; names.isAtKey(isValid); isValid = names.moveToNext() {
 		kind, floor := decodeNameKey(names.iterator.Key())
 		if kind != kindFloor {
 			break
@@ -47,7 +47,7 @@ func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry) (cha
 		w.putKey(key, kindFloor, newest.Floor, keyspace.Present)
 		changeCount++
 	}
-	for ; names.isAtKey(isValid); isValid = names.iterator.Next() {
+	for ; names.isAtKey(isValid); isValid = names.moveToNext() {
 		kind, name := decodeNameKey(names.iterator.Key())
 		isKept := len(newest.Groups) > 0 && name.Time >= newest.Groups[0].EndTime
 		if kind == kindName {

@@ -139,6 +139,8 @@ type NameReader struct {
 	// recent has the names of key in tables, and prefix starts its keys in the index.
 	key, prefix, indexKey []byte
 	recent, newest        NameSet
+	// Unless lowerBound is empty, iterator is at the first entry from there on.
+	lowerBound []byte
 	// hotNames has the earlier values of recent.Names with at least minHotNames, by key. isHot says that the current one is among them.
 	hotNames map[string][]Name
 	isHot    bool
@@ -227,6 +229,21 @@ func (r *NameReader) selectKey(key []byte) {
 	}
 }
 
+// seekForward is SeekGE. A reader of all keys mostly finds the iterator there already, and a seek visits every level.
+func (r *NameReader) seekForward(target []byte) (isValid bool) {
+	if len(r.lowerBound) > 0 && bytes.Compare(r.lowerBound, target) <= 0 && r.iterator.Valid() && bytes.Compare(target, r.iterator.Key()) <= 0 {
+		return true
+	}
+	r.lowerBound = append(r.lowerBound[:0], target...)
+	return r.iterator.SeekGE(target)
+}
+
+// moveToNext needs a valid iterator.
+func (r *NameReader) moveToNext() (isValid bool) {
+	r.lowerBound = append(append(r.lowerBound[:0], r.iterator.Key()...), 0)
+	return r.iterator.Next()
+}
+
 // isAtKey takes the result of a move of the iterator, and reports whether that has reached an entry of the selected key.
 func (r *NameReader) isAtKey(isValid bool) bool {
 	if !isValid && r.err == nil {
@@ -246,13 +263,13 @@ func (r *NameReader) Contains(key []byte, name Name) bool {
 		return true
 	}
 	r.indexKey = appendNameKey(r.indexKey[:0], key, kindName, name)
-	return r.isAtKey(r.iterator.SeekGE(r.indexKey)) && bytes.Equal(r.iterator.Key(), r.indexKey)
+	return r.isAtKey(r.seekForward(r.indexKey)) && bytes.Equal(r.iterator.Key(), r.indexKey)
 }
 
 // FindFloor returns the floor of key. It leaves the iterator at the key's first name, if there is one.
 func (r *NameReader) FindFloor(key []byte) (floor Name) {
 	r.selectKey(key)
-	for isValid := r.iterator.SeekGE(r.prefix); r.isAtKey(isValid); isValid = r.iterator.Next() {
+	for isValid := r.seekForward(r.prefix); r.isAtKey(isValid); isValid = r.moveToNext() {
 		kind, name := decodeNameKey(r.iterator.Key())
 		if kind != kindFloor {
 			break
@@ -266,7 +283,7 @@ func (r *NameReader) FindFloor(key []byte) (floor Name) {
 func (r *NameReader) MatchesShort(key []byte, name Name) bool {
 	r.selectKey(key)
 	r.indexKey = appendNameKey(r.indexKey[:0], key, kindGroup, Name{Time: name.Time})
-	set := NameSet{Groups: r.appendGroups(nil, r.iterator.SeekGE(r.indexKey))}
+	set := NameSet{Groups: r.appendGroups(nil, r.seekForward(r.indexKey))}
 	return set.MatchesShort(name)
 }
 
@@ -277,7 +294,7 @@ func (r *NameReader) MayHaveLost(key []byte, name Name) bool {
 
 // appendGroups takes the result of a move to the first group of the selected key, or past that key.
 func (r *NameReader) appendGroups(groups []names.Group, isValid bool) []names.Group {
-	for ; r.isAtKey(isValid); isValid = r.iterator.Next() {
+	for ; r.isAtKey(isValid); isValid = r.moveToNext() {
 		_, suffix := decodeNameKey(r.iterator.Key())
 		value, err := r.iterator.ValueAndErr()
 		groups, r.err = append(groups, names.Group{EndTime: suffix.Time, Shorts: names.ReadShorts(nil, value)}), cmp.Or(r.err, err)
@@ -302,11 +319,12 @@ func (r *NameReader) ReadNewest(key []byte) NameSet {
 		}
 		return maxCount > 0
 	}
-	if readNames(r.iterator.Valid(), r.iterator.Next, maxForwardSteps) {
+	if readNames(r.iterator.Valid(), r.moveToNext, maxForwardSteps) {
 		set.Groups = r.appendGroups(set.Groups[:0], r.iterator.Valid())
 	} else {
 		r.indexKey = appendNameKey(r.indexKey[:0], key, kindGroup, Name{})
-		set.Groups = r.appendGroups(set.Groups[:0], r.iterator.SeekGE(r.indexKey))
+		set.Groups = r.appendGroups(set.Groups[:0], r.seekForward(r.indexKey))
+		r.lowerBound = r.lowerBound[:0]
 		readNames(r.iterator.SeekLT(r.indexKey), r.iterator.Prev, KeptNameCount+1)
 	}
 	set.Sort()
