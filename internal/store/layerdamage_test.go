@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
@@ -68,6 +71,17 @@ func TestInstallationReusesTheValuesOfADiscardedOne(t *testing.T) {
 	f.requireMergedState()
 }
 
+// removeTable closes the store and removes one table of its index. It returns the number of tables, and whether that one had entries of versions.
+func (f *layerFixture) removeTable(tableIndex int) (tableCount int, hadEntries bool) {
+	f.close()
+	directory := layout.Directory{FS: f.options.FS, Path: "/data/index"}
+	names, err := directory.List()
+	tables := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	requireNoError(f.t, errors.Join(err, directory.FS.Remove(directory.Join(tables[tableIndex]))))
+	hadEntries, _ = index.HasAbsentTable(directory.FS, directory.Path, []byte{keyspace.State}, []byte{keyspace.State + 1})
+	return len(tables), hadEntries
+}
+
 // Each pass removes another table of the index.
 func TestCarryReportsTheLossOfAnAbsentTable(t *testing.T) {
 	t.Parallel()
@@ -76,24 +90,55 @@ func TestCarryReportsTheLossOfAnAbsentTable(t *testing.T) {
 		f := newLayerFixture(t, vfs.NewMem(), h)
 		f.receiveBlocks(1)
 		f.installLayers(60)
-		f.close()
-		directory := layout.Directory{FS: f.options.FS, Path: "/data/index"}
-		names, err := directory.List()
-		tables := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
-		requireNoError(t, errors.Join(err, directory.FS.Remove(directory.Join(tables[tableIndex]))))
-		tableCount = len(tables)
+		var hadEntries bool
+		tableCount, hadEntries = f.removeTable(tableIndex)
 		f.open()
 		f.deliver(h.blocks[:1], 1)
 		f.carry()
 		live, err := f.FindVersions([]byte("order/00"))
-		if requireNoError(t, err); len(live) == 0 {
+		if requireNoError(t, err); hadEntries {
 			lossCount++
 		}
-		if len(live) == 0 && f.GetLoss() == (Loss{}) {
-			t.Errorf("without %s the key order/00 is absent, and no loss is reported", tables[tableIndex])
+		if (hadEntries || len(live) == 0) && f.GetLoss() == (Loss{}) {
+			t.Errorf("table %d had entries or the key order/00 is absent, and no loss is reported", tableIndex)
 		}
 	}
 	if lossCount == 0 {
-		t.Error("no table had the only entries of order/00, expected one")
+		t.Error("no table had entries, expected one")
+	}
+}
+
+// The bases of the edits are in the log or in the index, and in the first file. Local writes supersede some versions of the files.
+func TestCarryFindsLayerValuesWithoutTheirEntries(t *testing.T) {
+	t.Parallel()
+	for _, isPruned := range []bool{false, true} {
+		passCount := 0
+		for tableIndex, tableCount := 0, 1; tableIndex < tableCount; tableIndex++ {
+			f := newEditFixture(t, vfs.NewMem())
+			f.installLayers(150, 200)
+			for i := range 60 {
+				key := fmt.Sprintf("order/%02d", i)
+				live, err := f.FindVersions([]byte(key))
+				// Only its entry has a tombstone of a pruned block.
+				if requireNoError(t, err); i < 5 || slices.ContainsFunc(live, func(entry Entry) bool { return entry.Deleted && !entry.IsInstalled() }) {
+					f.writeLocally(key, "local")
+				}
+			}
+			if requireNoError(t, f.flushToIndex()); isPruned {
+				f.pruneLog()
+			}
+			f.compactIndex()
+			var hadEntries bool
+			if tableCount, hadEntries = f.removeTable(tableIndex); hadEntries {
+				passCount++
+				f.open()
+				f.deliver(f.history.blocks[:1], 1)
+				f.carry()
+				f.requireMergedState()
+			}
+		}
+		if passCount == 0 {
+			t.Error("no table had entries, expected one")
+		}
 	}
 }

@@ -169,7 +169,9 @@ func (r *retiredStore) newIndexReader() *indexReader {
 			reader.readFailure = err
 		}
 	})
-	reader.IntactSource = state.IntactSource{IndexPaths: r.listIndexPaths(), Layers: layers, FindContent: r.set.successor.FindContent, ReadLogged: reader.log.readContent}
+	reader.IntactSource = state.IntactSource{
+		IndexPaths: r.listIndexPaths(), Layers: layers, FindContent: r.set.successor.FindContent, FindVersions: r.set.successor.FindVersions, ReadLogged: reader.log.readContent,
+	}
 	return reader
 }
 
@@ -192,7 +194,7 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, ski
 	if err != nil {
 		return 0, skipped, err
 	}
-	skipped, readError := state.VisitIntactVersions(reader.IntactSource, func(version state.IntactVersion) bool {
+	addVersion := func(version state.IntactVersion) bool {
 		// A superseded value that awaits its collection can outlast every other trace of a purged key.
 		if version.HasLostEntry && version.Version.Time < purgeTimeLimit {
 			return true
@@ -203,11 +205,15 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, ski
 			err = commitBatch()
 		}
 		return err == nil
-	})
+	}
+	skipped, readError := state.VisitIntactVersions(reader.IntactSource, addVersion)
+	skipped.HasEntries, skipped.HasValues = skipped.HasEntries || r.hasAbsentTable(keyspace.State), skipped.HasValues || r.hasAbsentTable(keyspace.Value)
+	if skipped.HasEntries && err == nil && readError == nil {
+		readError = state.VisitUnindexedVersions(reader.IntactSource, !skipped.HasNames && !r.hasAbsentTable(keyspace.Names), addVersion)
+	}
 	if err = errors.Join(err, readError); err == nil {
 		err = commitBatch()
 	}
-	skipped.HasEntries, skipped.HasValues = skipped.HasEntries || r.hasAbsentTable(keyspace.State), skipped.HasValues || r.hasAbsentTable(keyspace.Value)
 	r.isIndexUnreadable = r.isIndexUnreadable || reader.log.hasBadSector
 	return carriedCount, skipped, err
 }

@@ -50,6 +50,8 @@ type Successor interface {
 	Carry(p *pack.Pack) (carriedCount int, err error)
 	// CarryVersions is Carry for the versions of an index.
 	CarryVersions(versions []state.IntactVersion) (carriedCount int, err error)
+	// FindVersions returns the live versions of key.
+	FindVersions(key []byte) ([]state.Entry, error)
 	// FindContent reads a version that is live or whose block is stored.
 	FindContent(version state.KeyVersion) (state.Content, error)
 	// HasEffect reports whether the version of entry is live or superseded.

@@ -92,6 +92,12 @@ func (v *IntactVersion) HasSuperseded(version block.Version) bool {
 	return isUnnamed || v.Names.Contains(MakeName(version))
 }
 
+// mayHaveForgottenName reports whether the index may have superseded v, and kept only a floor or a short name for it.
+func (v *IntactVersion) mayHaveForgottenName() bool {
+	name := MakeName(v.Version)
+	return name.Compare(v.Names.Floor) <= 0 || v.Names.MatchesShort(name)
+}
+
 // The rows of PutUnnamedVersions have a stamp, a writer and a number in their keys.
 const unnamedKeyBytes, unnamedRowBytes = 1 + 3*8, 8 << 10
 
@@ -122,6 +128,8 @@ type IntactSource struct {
 	// FindContent reads a version from the successor, and ReadLogged an entry from the retired log.
 	FindContent func(KeyVersion) (Content, error)
 	ReadLogged  func(Entry) (Content, error)
+	// FindVersions returns the live versions of a key in the successor.
+	FindVersions func(key []byte) ([]Entry, error)
 	// OnOmitted, unless it is nil, is called for each live entry that is omitted since it has no value here, or is the marker of a purge.
 	OnOmitted func(key []byte, entry Entry)
 }
@@ -178,9 +186,8 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 		if isIntact := version.Deleted || hasContent && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
 			version.Names, version.unnamed = names.read(version.Key), unnamed
 			// A value outlasts its entry, or an installation that has failed, until a Collection.
-			name := MakeName(version.Version)
-			isUncollected := !usesEntry && (name.Compare(version.Names.Floor) <= 0 || version.Names.MatchesShort(name) || bytes.HasPrefix(values.Value, fetchedPrefix))
-			if !isUncollected && !version.Names.Contains(name) {
+			isUncollected := !usesEntry && (version.mayHaveForgottenName() || bytes.HasPrefix(values.Value, fetchedPrefix))
+			if !isUncollected && !version.Names.Contains(MakeName(version.Version)) {
 				more = visit(version)
 			}
 		} else if usesEntry && !entries.IsDeleted {
@@ -221,7 +228,7 @@ type intactLayers struct {
 
 const maxIntactBaseBytes = 16 << 20
 
-func (l *intactLayers) readBase(key []byte, base layerset.Base) ([]byte, error) {
+func (l *intactLayers) loadBases(key []byte) map[block.Version][]byte {
 	if prefix := keyspace.AppendKeyName(nil, keyspace.Value, key); !bytes.Equal(prefix, l.prefix) {
 		l.prefix, l.bases = prefix, make(map[block.Version][]byte)
 		for byteCount := 0; !l.isAtEnd && (bytes.Compare(l.values.Key, prefix) < 0 || bytes.HasPrefix(l.values.Key, prefix)); l.isAtEnd = !l.values.Next() {
@@ -230,7 +237,11 @@ func (l *intactLayers) readBase(key []byte, base layerset.Base) ([]byte, error) 
 			}
 		}
 	}
-	if encoded, found := l.bases[base.Version]; found {
+	return l.bases
+}
+
+func (l *intactLayers) readBase(key []byte, base layerset.Base) ([]byte, error) {
+	if encoded, found := l.loadBases(key)[base.Version]; found {
 		return DecodeContent(encoded).Value, nil
 	}
 	content, err := l.source.FindContent(KeyVersion{key, base.Version})
