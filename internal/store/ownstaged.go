@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
@@ -12,14 +13,21 @@ import (
 
 // A wiped or restored device fetches its own writes back, so the journal lacks them. While those are staged, the device passes them to no peer,
 // and their sender may be gone. So they have a second copy, which a rebuild reads.
-// It yields to a low disk, which needs its space to fetch and merge their ancestors, and is written again once there is room.
+// A low disk needs its space to fetch and merge their ancestors, so it keeps only a part of the reserve in copies. The rest is written again once there is room.
+
+// A low disk keeps copies of a 16th of the reserve, and at least minKeptCopyBytes.
+const keptCopiesPerReserve, minKeptCopyBytes = 16, 256 << 10
+
+func (s Space) getKeptCopyBytes() int64 {
+	return max(s.ReserveBytes/keptCopiesPerReserve, minKeptCopyBytes)
+}
 
 // stagedCopyRefill is the progress of refillStagedCopies. Store.commitMutex guards it.
 type stagedCopyRefill struct {
 	// cursor is that of ReadStaged. isComplete says that the copies are known to have no mark of being incomplete.
 	cursor     uint64
 	isComplete bool
-	// areRemoved says that only that mark is left.
+	// areRemoved says that only the copies that a low disk keeps are left.
 	areRemoved bool
 	// minAvailableBytes is the free space from which another attempt may get further than the last one.
 	minAvailableBytes int64
@@ -40,7 +48,12 @@ func (s *Store) copyOwnStaged(p *pack.Pack) error {
 		return err
 	}
 	s.own.lacksStagedCopies, s.space.stagedCopies.areRemoved = false, false
-	if s.MeasureSpace().Subtract(2*int64(len(own.Payload))).GetLevel() > SpaceAmple {
+	if space := s.MeasureSpace(); space.Subtract(2*int64(len(own.Payload))).GetLevel() > SpaceAmple {
+		excessNames, keptBytes, err := s.getStagedCopies().ListExcess(space.getKeptCopyBytes())
+		fits := len(excessNames) == 0 && keptBytes+int64(len(own.Payload)) <= space.getKeptCopyBytes()
+		if fits && (err == nil || errors.Is(err, fs.ErrNotExist)) && s.getStagedCopies().Add(own) == nil {
+			return nil
+		}
 		s.background.requestMaintenance()
 		s.postponeStagedCopies()
 		return nil
@@ -83,7 +96,7 @@ func (s *Store) refillStagedCopies() (more bool, err error) {
 	return err == nil, err
 }
 
-// removeStagedCopies does so once no block is staged, or the disk is low. The caller holds commitMutex.
+// removeStagedCopies does so once no block is staged, and removes those that a low disk does not keep. The caller holds commitMutex.
 func (s *Store) removeStagedCopies() error {
 	hasStaged := s.latest.StagedCount > 0 || s.latest.IsRestaging
 	if s.own.lacksStagedCopies || hasStaged && (s.space.stagedCopies.areRemoved || s.GetSpace().GetLevel() == SpaceAmple) {
@@ -91,11 +104,14 @@ func (s *Store) removeStagedCopies() error {
 	}
 	exists, err := s.storeDirectory.Contains(layout.OwnStagedDirectoryName)
 	if exists && hasStaged {
-		s.postponeStagedCopies()
-		if err = s.Sync(); err == nil {
-			err = s.getStagedCopies().RemovePacks()
+		var excessNames []string
+		if excessNames, _, err = s.getStagedCopies().ListExcess(s.GetSpace().getKeptCopyBytes()); len(excessNames) > 0 {
+			s.postponeStagedCopies()
+			if err = s.Sync(); err == nil {
+				err = s.getStagedCopies().RemovePacks(excessNames)
+			}
+			s.postponeStagedCopies() // The removal has raised the free space.
 		}
-		s.postponeStagedCopies() // The removal has raised the free space.
 		if s.space.stagedCopies.areRemoved = err == nil || fileutil.IsUnreadable(err); s.space.stagedCopies.areRemoved {
 			return nil
 		}

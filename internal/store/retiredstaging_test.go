@@ -143,21 +143,28 @@ func TestDamagedPackLosesNoOwnStagedBlock(t *testing.T) {
 func TestOwnStagedBlocksGetTheirCopyOnceTheDiskHasRoom(t *testing.T) {
 	const ampleBytes = 1 << 30
 	disk := &limitedDisk{vfs.NewMem(), ampleBytes}
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	s.stageLargeOwnBlocks(h, own)
 	lowBytes := uint64(s.MeasureSpace().ReserveBytes) + 1
 	for _, step := range []struct {
 		availableBytes uint64
 		isReopened     bool
-		expectedCount  int
-	}{{lowBytes, false, 0}, {ampleBytes, false, len(own)}, {lowBytes, true, 0}, {ampleBytes, true, len(own)}} {
+	}{{lowBytes, false}, {ampleBytes, false}, {lowBytes, true}, {ampleBytes, true}} {
 		if disk.availableBytes = step.availableBytes; step.isReopened {
 			s.reopen()
 		}
 		s.MeasureSpace()
 		s.settle()
-		var count int
-		if requireNoError(t, s.getStagedCopies().Visit(func(p *pack.Pack) error { count += p.Len(); return nil })); count != step.expectedCount {
-			t.Fatalf("step %+v leaves copies of %d blocks", step, count)
+		copied := make(blockSet)
+		requireNoError(t, s.getStagedCopies().Visit(func(p *pack.Pack) error {
+			for _, hash := range p.Hashes() {
+				copied[hash] = true
+			}
+			return nil
+		}))
+		byteCount, _ := s.getStagedCopies().MeasureFiles()
+		if isLow := step.availableBytes == lowBytes; isLow && byteCount > minKeptCopyBytes || !isLow && len(copied) != len(own) {
+			t.Fatalf("step %+v leaves copies of %d blocks in %d bytes", step, len(copied), byteCount)
 		}
 	}
 	s.reopenWithDamagedTables()
@@ -165,12 +172,43 @@ func TestOwnStagedBlocksGetTheirCopyOnceTheDiskHasRoom(t *testing.T) {
 	s.requireExported(own)
 }
 
-func TestKnownFaultDamageOnALowDiskDestroysOwnStagedBlocks(t *testing.T) {
+// stageLargeOwnBlocks adds own staged blocks whose copies exceed those that a low disk keeps.
+func (s *testStore) stageLargeOwnBlocks(h *history, own blockSet) {
+	random, last := rand.NewChaCha8([32]byte{}), h.blocks[len(h.blocks)-1]
+	for i := range 3 {
+		value := make([]byte, minKeptCopyBytes/2)
+		_, _ = random.Read(value)
+		last = h.add(s.t, block.Block{Time: last.Time + 1, Author: []byte("writer0"), Operations: []block.Operation{{Key: fmt.Append(nil, "large", i), Value: value}}}, last.hash)
+		own[last.hash] = true
+		s.deliver([]*testBlock{last}, 1)
+	}
+	s.settle()
+}
+
+// The disk is low from before the arrival of the blocks, or only afterwards.
+func TestDamageOnALowDiskLosesNoOwnStagedBlock(t *testing.T) {
+	const lowBytes = 14 * reserveValueRuns * (4 << 10) / 10
+	for _, initialBytes := range []uint64{lowBytes, 1 << 30} {
+		disk := &limitedDisk{vfs.NewMem(), initialBytes}
+		s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+		if disk.availableBytes = lowBytes; s.MeasureSpace().GetLevel() != SpaceLow || len(own) == 0 {
+			t.Fatalf("the space is %+v with %d own staged blocks, expected a low disk and some", s.MeasureSpace(), len(own))
+		}
+		s.settle()
+		s.reopenWithDamagedTables()
+		s.settle()
+		s.requireExported(own)
+	}
+}
+
+func TestKnownFaultDamageOnALowDiskDestroysLargeOwnStagedBlocks(t *testing.T) {
 	disk := &limitedDisk{vfs.NewMem(), 1 << 30}
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	s.stageLargeOwnBlocks(h, own)
 	disk.availableBytes = uint64(s.MeasureSpace().ReserveBytes) + 1
 	s.MeasureSpace()
 	s.settle()
+	disk.availableBytes = 1 << 30
 	s.reopenWithDamagedTables()
 	s.settle()
 	keptCount := len(s.listExported())

@@ -10,7 +10,7 @@
 
 **Failed attempt.** Admitting a pack only with room for its copy, and keeping the copies on a low disk. With 150 MiB of own writes on a disk of 400 MiB, the fetch stopped, and `drop_staged_fills_disk` failed in its set-up. It also saves no write: a refused block has no copy on this device, and no peer gives up its own for a staged one.
 
-**Still open.** While the disk is low, those writes have one copy here, besides that of their sender.
+**Still open.** While the disk is low, those writes had one copy here, besides that of their sender. [A low disk now keeps a part](low-disk-drops-copies-of-staged-writes.md).
 
 **Cost.** One more read of the staged packs after each such period.
 

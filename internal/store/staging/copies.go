@@ -16,6 +16,8 @@ import (
 
 const (
 	checksumBytes = 8
+	// minFileBytes is the space that a small file takes.
+	minFileBytes = 4 << 10
 	// incompleteFileName is an empty file that exists while a block may lack its copy.
 	incompleteFileName = "INCOMPLETE"
 )
@@ -51,12 +53,21 @@ func (c Copies) MarkComplete() error { return c.FS.Remove(c.Join(incompleteFileN
 // IsIncomplete reports whether MarkIncomplete is in force.
 func (c Copies) IsIncomplete() (bool, error) { return c.Contains(incompleteFileName) }
 
-// RemovePacks durably removes all copies, and keeps the mark of MarkIncomplete.
-func (c Copies) RemovePacks() error {
+// ListExcess returns the files that remain once copies of maxBytes are left out, and the size of those copies.
+func (c Copies) ListExcess(maxBytes int64) (excessNames []string, keptBytes int64, err error) {
 	names, err := c.List()
-	if names = slices.DeleteFunc(names, isMark); len(names) == 0 {
-		return err
+	for names = slices.DeleteFunc(names, isMark); len(names) > 0; names = names[1:] {
+		info, err := c.FS.Stat(c.Join(names[0]))
+		if err != nil || keptBytes+max(info.Size(), minFileBytes) > maxBytes {
+			break
+		}
+		keptBytes += max(info.Size(), minFileBytes)
 	}
+	return names, keptBytes, err
+}
+
+// RemovePacks durably removes the files of a result of ListExcess.
+func (c Copies) RemovePacks(names []string) (err error) {
 	for _, name := range names {
 		err = errors.Join(err, c.FS.Remove(c.Join(name)))
 	}
