@@ -88,6 +88,17 @@ func getEnds(contact Contact, ownName string) (own, peer Incarnation) {
 	return contact.Holder, contact.Subject
 }
 
+// ListPeerIDs returns the ascending incarnations that an entry connects to the owner of s.
+func (s *RowSet) ListPeerIDs() (peerIDs []uint64) {
+	for _, contact := range s.iterateContacts() {
+		if own, peer := getEnds(contact, s.owner.Name); own.Name == s.owner.Name {
+			peerIDs = append(peerIDs, peer.ID)
+		}
+	}
+	slices.Sort(peerIDs)
+	return slices.Compact(peerIDs)
+}
+
 // listEndedContacts returns the entries of this node's ended sessions. Once it is ready, it stands for its lost incarnations.
 func listEndedContacts(set *RowSet, input RemovalInput) map[EntryID]Contact {
 	ended := make(map[EntryID]Contact)

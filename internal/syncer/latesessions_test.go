@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func TestEntryOutlastsTheStagedBlocksOfItsSession(t *testing.T) {
@@ -42,9 +41,9 @@ func TestEntryOutlastsTheStagedBlocksOfItsSession(t *testing.T) {
 }
 
 // The entry makes the relay wait for the author after a wipe, since it may show the order before another relay has that.
-func TestKnownFaultRestartedRelayRemovesTheEntryOfItsStagedBlocks(t *testing.T) {
+func TestRelayKeepsTheEntryOfItsStagedBlocks(t *testing.T) {
 	t.Parallel()
-	keepsEntry := func(isRestarted bool) bool {
+	for _, isRestarted := range []bool{false, true} {
 		network := newTestNetwork(t)
 		witness, other, author := network.addNode("witness", true), network.addNode("other", false), network.addNode("author", false)
 		relay := network.addCrashableNode("relay", true)
@@ -59,11 +58,14 @@ func TestKnownFaultRestartedRelayRemovesTheEntryOfItsStagedBlocks(t *testing.T) 
 			relay.restart()
 		}
 		network.connect(relay, witness)
-		network.runFor(20 * time.Second)
-		return slices.Contains(witness.listEntries(author.name), relay.name)
+		hasEntry := func() bool { return slices.Contains(witness.listEntries(author.name), relay.name) }
+		if network.runFor(20 * time.Second); !hasEntry() {
+			t.Fatalf("with restart=%t, the entry is removed while the order is staged", isRestarted)
+		}
+		network.connect(other, relay)
+		network.runUntil(2*time.Minute, "the entry is removed", func() bool { return !hasEntry() })
+		if !witness.hasKey("order/0") {
+			t.Errorf("with restart=%t, the entry is removed before the witness has the order", isRestarted)
+		}
 	}
-	if !keepsEntry(false) {
-		t.Fatal("the entry is removed without a restart, while the order is staged")
-	}
-	knownfault.ExpectFailure(t, keepsEntry(true), "the entry is removed while the order is staged")
 }

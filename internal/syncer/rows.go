@@ -77,6 +77,10 @@ func (r *Replica) loadRows() {
 	r.rows.endingCounts, r.rows.lateSessions = map[uint64]int{}, map[uint64]lateDelivery{}
 	if late := r.findPendingDelivery(); r.config.IsRelay {
 		record.SavedHeads = readiness.SavedHeads{}
+		// A relay saves no sessions, so any peer with an entry may have delivered what is pending.
+		for _, peerID := range table.GetRowSet().ListPeerIDs() {
+			r.delaySessionEnd(peerID, late)
+		}
 	} else if late == 0 {
 		record.SavedHeads.EndAllSessions(heads)
 	} else {

@@ -8,7 +8,7 @@
 
 **Fix.** A session counts as open until all that it has delivered has merged or is discarded. That also corrects the heads with which the receiver answers a wiped sender.
 
-**Other places.** Blocks that a session has left staged, and a plan of layers, merge late too, and are covered. A tablet continues that wait after a restart. A relay saves no sessions, so its restart ends the wait.
+**Other places.** Blocks that a session has left staged, and a plan of layers, merge late too, and are covered. A tablet continues that wait after a restart. A relay saves no sessions, which [took another fix](restarted-relay-removes-entry-of-staged-blocks.md).
 
 **Cost.** Behind a lasting gap, the receiver no longer removes the entry of a peer whose blocks it has staged. The peer still does, once a relay has its heads.
 
