@@ -97,7 +97,13 @@ func (p *Plan) askExactly(sample []uint64) (Step, error) {
 		if err != nil {
 			return Step{}, err
 		}
-		refs, p.asked = append(refs, link.Ref()), append(p.asked, position)
+		ref := link.Ref()
+		// No descendant settles a block before a hole, so each plan would send it again.
+		if position >= p.log.View().Horizon.End && p.log.MayShareDot(ref.Dot) {
+			ref.Dot.Sequence = block.MaxSequence // No count covers it.
+			p.askedByHash.Add(position)
+		}
+		refs, p.asked = append(refs, ref), append(p.asked, position)
 	}
 	return Step{Ask: refs}, nil
 }
@@ -169,10 +175,13 @@ func (p *Plan) Answer(stored []bool) error {
 		return fmt.Errorf("peer answered for %d blocks, expected %d", len(stored), len(p.asked))
 	}
 	for i, position := range p.asked {
-		if stored[i] {
+		switch {
+		case stored[i]:
 			p.markStored(position)
 			p.confirmed.Add(position)
-		} else {
+		case p.askedByHash.Contains(position):
+			p.unproven.Add(position)
+		default:
 			p.absent.Add(position)
 		}
 	}

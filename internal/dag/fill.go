@@ -86,6 +86,9 @@ func (l *fillLog) IsMerged(ref block.Ref) (bool, error) {
 	return found, err
 }
 
+// MayShareDot is false, since the walk from a later block does not reach a fill. Each plan would send its unproven blocks again.
+func (l *fillLog) MayShareDot(block.Dot) bool { return false }
+
 func (l *fillLog) FindPackRange(position uint64) (store.Range, error) {
 	positions, err := l.outer.FindPackRange(position + l.offset)
 	return store.Range{First: positions.First - l.offset, End: positions.End - l.offset}, err

@@ -33,6 +33,7 @@ type Log interface {
 	FindPosition(id block.ID) (position uint64, found bool, err error)
 	FindStoredPosition(id block.ID) (position uint64, found bool, err error)
 	IsMerged(ref block.Ref) (bool, error)
+	MayShareDot(dot block.Dot) bool
 	FindPackRange(position uint64) (store.Range, error)
 	ReadPack(position uint64, depth store.DecodeLevel) (*store.LogPack, error)
 	ReadLink(position uint64) (block.Link, error)
@@ -78,6 +79,9 @@ type Plan struct {
 	// stored has the positions that the peer has. unvisited is the subset whose parents are not yet marked.
 	stored, unvisited *roaring64.Bitmap
 	absent, missing   *roaring64.Bitmap
+	// askedByHash has the asked blocks that may share their dots with a clone's, so that the peer's counts prove nothing.
+	// unproven are those whose hashes it does not know. It may have pruned them, so their descendants stay undecided.
+	askedByHash, unproven *roaring64.Bitmap
 
 	// unknownHave and unknownMissing are the blocks of the request that are not in the log yet.
 	unknownHave    []block.ID
@@ -105,7 +109,7 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 	p := &Plan{
 		log: log, view: log.View(), exact: request.Complete, isComplete: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
-		missingRefs: request.Missing, headDigests: request.HeadDigests, MaxAskCount: MaxSampleSize,
+		askedByHash: roaring64.New(), unproven: roaring64.New(), missingRefs: request.Missing, headDigests: request.HeadDigests, MaxAskCount: MaxSampleSize,
 	}
 	return p, p.resolveRequest()
 }
@@ -261,7 +265,7 @@ func (p *Plan) alignWindow(end uint64) uint64 {
 }
 
 func (p *Plan) isLacking(position uint64) bool {
-	return (p.absent.Contains(position) || p.missing.Contains(position)) && !p.stored.Contains(position)
+	return (p.absent.Contains(position) || p.missing.Contains(position) || p.unproven.Contains(position)) && !p.stored.Contains(position)
 }
 
 func listRanges(window store.Range, include func(position uint64) bool) []store.Range {

@@ -96,3 +96,12 @@ func (s *Store) ReadIrregularMergeTime() (time.Time, error) {
 	value, err := s.GetSetting(irregularMergeSetting)
 	return time.UnixMilli(int64(codec.NewReader(value).Uint())), err
 }
+
+// MayShareDot reports whether the store may have merged two blocks with dot, as after a clone of their writer.
+func (s *Store) MayShareDot(dot block.Dot) bool {
+	if origins, _ := s.state.ReadCarriedOrigins(); !origins.Covers(dot) { // A damaged index reports itself.
+		return false
+	}
+	mergeTime, _ := s.ReadIrregularMergeTime()
+	return mergeTime.UnixMilli() > 0
+}

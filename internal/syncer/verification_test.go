@@ -123,3 +123,22 @@ func TestLateSubscriberVerifiesAfterAFork(t *testing.T) {
 		}
 	}
 }
+
+// The tablet's own write makes the relay ask which blocks it has, and its count covers those of the clone.
+func TestReconnectionSkipsNoBlockOfAClone(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet, short := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("short", false)
+	relay.writeBranch("long", 5)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	tablet.write("unsent", 1)
+	short.writeBranch("short", 2)
+	relay.copyLog(short)
+	relay.write("above", 1)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has the relay's write", func() bool { return tablet.hasKey("above/0") })
+	if !tablet.hasKey("short/0") || !tablet.hasKey("short/1") {
+		t.Error("the tablet shows a write without its ancestors")
+	}
+}
