@@ -8,7 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// A collected purge leaves no trace of its keys, so it removes each older version that its replica counts and lacks.
+// A collected purge leaves no trace of its keys, so it removes each older version that its replica counts and lacks. So does a floor, for its key.
 // After a clone, that count may stand for another block. A replica that stores every block can tell by hash. For any other,
 // a live version may prove a fork, though not where it begins, and the join then keeps all versions of that writer.
 
@@ -18,7 +18,7 @@ const maxForkedWriters = 4096
 // ForkEvidence has, for each writer, the first sequence number at which a count of the other replica proves nothing.
 type ForkEvidence struct {
 	firstSequences map[block.Writer]uint64
-	// isUsed says that a join has considered a collected purge, and hasChanged that Add has changed the evidence since the last join began.
+	// isUsed says that a join has considered a collected purge or a floor, and hasChanged that Add has changed the evidence since the last join began.
 	isUsed, hasChanged bool
 }
 
@@ -82,10 +82,10 @@ func (s *Store) mayHaveBlock(hashPrefix uint64) (bool, error) {
 }
 
 // lacksVersion reports whether the store knows every block by its hash, and has merged neither the original of a version of key nor a carrier of it.
-// The carrier of another version of that original proves nothing.
+// The carrier of another version of that original proves nothing. Any other store knows that only of a lost version.
 func (s *Store) lacksVersion(key []byte, version block.Version) (bool, error) {
-	if !s.GetLatestView().KnowsEveryBlock() {
-		return false, nil
+	if view := s.GetLatestView(); !view.KnowsEveryBlock() {
+		return s.isLostVersion(key, version, &view.Purges.PurgeWitnesses)
 	}
 	_, isCarried, carrierError := s.state.FindCarrier(key, version)
 	repeats, repeatError := s.state.FindRepeatingCarriers(key, version)
@@ -120,16 +120,31 @@ func (in *Installation) hasMergedRemotely(held Entry, dot block.Dot) bool {
 	return endsWithVersion(entry, held)
 }
 
+// trustsRemoteFloor is joinSide.trustsFloor of the peer. One that knows every block has answered for held, or fetches its block.
+func (in *Installation) trustsRemoteFloor(held Entry, dot block.Dot) bool {
+	if in.KnowsEveryBlock {
+		return true
+	}
+	// The count of the original also decides the merge of a carrier, so the carrier's own dot proves no more.
+	dot = cmp.Or(held.Origin, dot)
+	isCloned, err := in.hasClonedOwnWriter(dot.Writer)
+	in.keys.lookupError = cmp.Or(in.keys.lookupError, err)
+	return !isCloned && in.hasMergedRemotely(held, dot)
+}
+
 // isDeniedRemotely is joinSide.lacksVersion of the peer, by its answers in Forks. It has confirmed the base by hash.
-// A pruned peer gives no answers, so only the hashes of this device's own blocks can refute its count.
+// A pruned peer gives no answers, so only its lost versions and the hashes of this device's own blocks can refute its count.
 func (in *Installation) isDeniedRemotely(held Entry) bool {
 	ref, ok := MakeVersionRef(held)
-	if ok && !in.KnowsEveryBlock {
-		isRefuted, err := in.isOwnCountRefuted(held.Version, ref.Dot)
+	if !in.KnowsEveryBlock {
+		isDenied, err := in.store.isLostVersion(in.keys.key, held.Version, &in.Purges)
+		if ok && !isDenied && err == nil {
+			isDenied, err = in.isOwnCountRefuted(held.Version, ref.Dot)
+		}
 		in.keys.lookupError = cmp.Or(in.keys.lookupError, err)
-		return isRefuted
+		return isDenied
 	}
-	return ok && in.KnowsEveryBlock && held.Position >= in.BaseEnd && !in.hasMergedRemotely(held, ref.Dot)
+	return ok && held.Position >= in.BaseEnd && !in.hasMergedRemotely(held, ref.Dot)
 }
 
 // recordAbsence takes a version that side lacks, and that no rule removes. A count of its dot proves a fork, unless side may have superseded it:

@@ -22,6 +22,8 @@ type joinSide struct {
 	lacksVersion func(held Entry) bool
 	// hasMerged is false if a count of dot may stand for another block than that of held. It is nil outside an installation.
 	hasMerged func(held Entry, dot block.Dot) bool
+	// trustsFloor is hasMerged for a version below the floor, which has no part of its hash. It is nil outside an installation.
+	trustsFloor func(held Entry, dot block.Dot) bool
 	// hasMergedDotless reports whether this side is known to have merged held, which has the zero dot. It is nil outside an installation.
 	hasMergedDotless func(held Entry) bool
 	findFloor        func() Name
@@ -61,7 +63,13 @@ func (s *joinSide) hasForgotten(held Entry) bool {
 			if entry.Purged {
 				return isLater(entry) && isPurgeable && s.isUnshared(entry)
 			}
-			return isLater(entry) && isBelowFloor && s.isUnshared(entry) && (!dot.IsLegacy() || s.hasMergedDotless != nil && s.hasMergedDotless(held))
+			if !isLater(entry) || !isBelowFloor || !s.isUnshared(entry) {
+				return false
+			}
+			if dot.IsLegacy() {
+				return s.hasMergedDotless != nil && s.hasMergedDotless(held)
+			}
+			return s.trustsFloor == nil || s.trustsFloor(held, dot)
 		}
 		if hasShortName && !dot.IsLegacy() || slices.ContainsFunc(s.entries, isSuccessor) || defect.IsEnabled(defect.AbsenceDeletes) {
 			return s.countsBlock(dot, position)

@@ -35,6 +35,29 @@ func (c *ownClones) addDrawnWriter(writer block.Writer) {
 	c.drawnWriters[writer] = true
 }
 
+// includesClone reports whether a peer's count of the writer of run includes a block of a clone of this device.
+func (s *Store) includesClone(count journal.Count, run journal.Run) (bool, error) {
+	ref, err := s.journal.FindRef(run.Base + min(count.Last.Sequence, run.Last.Dot.Sequence))
+	hasOtherHash := ref.Dot == count.Last && ref.ID != (block.ID{}) && journal.MakeCount(ref) != count
+	c := &s.own.clones
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return hasOtherHash || count.Last.Sequence > run.Last.Dot.Sequence && c.drawnWriters[count.Last.Writer], err
+}
+
+// hasClonedOwnWriter reports whether writer is one of this device, and the peer counts a block of its clone.
+func (in *Installation) hasClonedOwnWriter(writer block.Writer) (bool, error) {
+	run, isOwn := in.store.journal.FindRun(writer)
+	if !isOwn {
+		return false, nil
+	}
+	entry, err := in.Context.Find(writer)
+	if entry.Count == 0 || err != nil {
+		return false, err
+	}
+	return in.store.includesClone(journal.Count{Last: block.Dot{Writer: writer, Sequence: entry.Count}, Check: entry.Check}, run)
+}
+
 // CompareOwnCount records purgeTimeLimit, which is that of a pruned peer, if the peer's count includes a block of a clone of this device.
 func (s *Store) CompareOwnCount(count journal.Count, purgeTimeLimit uint64) error {
 	writer := count.Last.Writer
@@ -42,12 +65,11 @@ func (s *Store) CompareOwnCount(count journal.Count, purgeTimeLimit uint64) erro
 	if !isOwn || purgeTimeLimit == 0 {
 		return nil
 	}
-	ref, err := s.journal.FindRef(run.Base + min(count.Last.Sequence, run.Last.Dot.Sequence))
-	hasOtherHash := ref.Dot == count.Last && ref.ID != (block.ID{}) && journal.MakeCount(ref) != count
+	isRefuted, err := s.includesClone(count, run)
 	c := &s.own.clones
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if hasOtherHash || count.Last.Sequence > run.Last.Dot.Sequence && c.drawnWriters[writer] {
+	if isRefuted {
 		refuted, found := c.refutedCounts[writer]
 		if !found {
 			refuted.relayedCount = max(s.journal.GetProgress().RelayNumber, run.Base) - run.Base

@@ -34,7 +34,7 @@ func (s *Session) handleReadOnly(now time.Time, message *Message) (isHandled boo
 		// A recovery may await the peer for a session from before its demotion. It can supply nothing, and answers only for itself.
 		m.Refs = nil
 		return m.Name != s.peer.Name || m.IsRelay, nil
-	case *wire.Counts, *wire.Pruned, *wire.Gaps, *wire.VerifyRequest:
+	case *wire.Counts, *wire.Pruned, *wire.Gaps, *wire.VerifyRequest, *wire.LostVersions:
 		return true, nil
 	case *wire.Hello, *wire.Ping, *wire.Pong, *wire.Route, *wire.Rows, *wire.Mark, *wire.HeadsRequest:
 		return false, nil

@@ -348,6 +348,8 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handleValues(now, m)
 	case *wire.Pruned:
 		return s.handlePruned(m)
+	case *wire.LostVersions:
+		return s.replica.store.AddLostVersions(m.Hashes)
 	case *wire.SnapshotResumed:
 		return s.handleSnapshotResumed(now)
 	case *wire.Answer:

@@ -158,6 +158,12 @@ func (s *Session) startTarget(now time.Time, request *wire.SnapshotOpen) error {
 	s.openView, s.isViewResumed = view, request.Digest == view.digest
 	backlogCount := min(view.View.BlockCount-min(view.View.BlockCount, request.End), maxTailBlocks)
 	s.unmeasuredTail = store.Range{First: max(view.View.Horizon.End, view.View.End-min(view.View.End, backlogCount)), End: view.View.End}
+	// A loss changes no head, so the peer may have this target from before it.
+	if hashes, err := r.store.ListLostVersions(); err != nil {
+		return err
+	} else if len(hashes) > 0 {
+		s.queueUnlocked(&wire.LostVersions{Hashes: hashes})
+	}
 	if request.NeedsTarget || request.Digest != view.digest {
 		target := snapshot.NewTarget(view.View)
 		s.sender.StartChunk(target.EncodeChunk(), true, request.Partials)

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/norvane/dagkv/internal/block"
+import (
+	"math"
+
+	"github.com/norvane/dagkv/internal/block"
+)
 
 // MaxPreferredHeads limits the lists of SnapshotOpen.
 const MaxPreferredHeads = 32
@@ -75,3 +79,14 @@ type SnapshotClose struct{ noFields }
 
 // VerifyRequest says that the sender may have versions that the receiver counts and lacks. The receiver then verifies its state with the sender.
 type VerifyRequest struct{ noFields }
+
+// MaxLostVersions limits LostVersions.Hashes.
+const MaxLostVersions = 1024
+
+// LostVersions precedes the reply to a SnapshotOpen. It has the hashes of versions that damage has removed from a state, and that no purge explains.
+type LostVersions struct{ Hashes []uint64 }
+
+func (m *LostVersions) listFields() []field {
+	makeHash := func(hash *uint64) value { return makeBoundedUint(hash, math.MaxUint32) }
+	return []field{{1, "hashes", makeList(&m.Hashes, MaxLostVersions, makeHash)}}
+}

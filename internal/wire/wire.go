@@ -73,6 +73,7 @@ var messageTypes = [256]Message{
 	70: new(LayerOffer),
 	71: new(ContentRequest),
 	72: new(Contents),
+	75: new(LostVersions),
 }
 
 var kindsByType = func() map[reflect.Type]byte {

@@ -9,8 +9,8 @@ Before that fix, the relay waited, and the same holder restored everything.
 
 **Fix.** A store that knows any purge gives up no value. A test of the version's time would not do, since the next purge covers every older version.
 
-**Other places.** The store cannot know of a first purge that is still to come. That remains, and needs a record of the lost versions that snapshots carry, which the fourth release could not read.
+**Other places.** The store cannot know of a first purge that is still to come. That needed [a record of the lost versions](first-purge-spreads-loss-of-layer-values.md).
 
 **Cost.** With purges, a destroyed value again keeps an emptied relay from taking the state of the last tablet, until a holder returns, or its key is overwritten and the tablet restarts. The overwrite alone did not end the stall within 90 s.
 
-**Tests.** `cases/damage/purge_spreads_loss_of_layer_values.py`; `cases/damage/first_purge_spreads_loss_of_layer_values.py` is expected to fail.
+**Tests.** `cases/damage/purge_spreads_loss_of_layer_values.py`.
