@@ -74,3 +74,25 @@ func TestBacklogReturnsOnlyOwnBlocks(t *testing.T) {
 		}
 	}
 }
+
+// A new connection has no record of the blocks that the tablet has sent.
+func TestBacklogOfANewConnectionReturnsOwnBlocks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for index := range minBacklogEchoSessions {
+		relay.addEnd(Peer{Name: fmt.Sprint("idle-", index)})
+	}
+	tablet.copyLog(relay)
+	relay.write("before", 400)
+	tablet.writeDocuments(1, 0)
+	requireNoError(t, tablet.store.Sync())
+	relay.copyLog(tablet)
+	relay.write("after", 400)
+	network.step()
+	network.connect(tablet, relay)
+	network.runUntil(5*time.Second, "the tablet is current", func() bool { return tablet.hasKey("after/399") })
+	if count := tablet.totals.blocksDuplicate.Load(); count != 1 {
+		t.Errorf("the tablet has received %d duplicates, expected its own block", count)
+	}
+}

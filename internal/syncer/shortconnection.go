@@ -26,9 +26,13 @@ func (s *Session) saveConnectionSize() {
 	defer s.replica.mutex.Unlock()
 	sizes, name, size := s.replica.connectionSizes, s.getLinkName(), &s.sender.Size
 	estimate := size.Estimate()
-	isInterrupted := s.fetch.Phase() == schedule.PhaseCatchingUp || s.isSnapshotSender() || len(s.queries.open) > 0 || s.files.IsReceiving()
-	if isInterrupted && !s.hasFailed {
+	switch {
+	case s.hasFailed:
+	case s.fetch.Phase() == schedule.PhaseCatchingUp || s.isSnapshotSender() || s.files.IsReceiving():
 		estimate = max(1, size.CountReceived())
+	case len(s.queries.open) > 0:
+		// A peer that has only fetched has sent few bytes, however much the connection has carried to it.
+		estimate = max(1, size.CountReceived(), s.sender.CountConsumedBytes())
 	}
 	if estimate == 0 || estimate >= transfer.LongConnectionBytes {
 		delete(sizes, name)

@@ -168,3 +168,18 @@ func TestHeadDigestsReplaceTheQuestionsAboutAPrefix(t *testing.T) {
 		t.Errorf("the relay has asked about %d blocks, expected only its 13 newest", askedCount)
 	}
 }
+
+func TestOpenQueryKeepsTheSizeOfALongDownload(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeRandom(400, 1<<10)
+	end := network.connect(tablet, relay)
+	network.converge(time.Minute, "random/399")
+	network.runFor(time.Second)
+	senderHost{end.Session}.SendQuery(wire.PredicateStored, []block.Ref{relay.store.View().Heads[0].Ref()})
+	end.close(errors.New("cut"))
+	if size := relay.connectionSizes[tablet.name]; size != 0 {
+		t.Errorf("the relay expects connections of %d bytes after one that carried 400 kB", size)
+	}
+}

@@ -91,9 +91,12 @@ func (s *Server) computeEdits(positions store.Range, scanCount uint64) []blockEd
 		return size < maxEditorBytes
 	})
 	e.tryRecentBases()
-	if len(e.bases) > 0 {
+	// The live versions show most conflicts, at less cost than the scan.
+	if e.dropUnsafeBases(); len(e.bases) > 0 {
 		s.visitBlocks(store.Range{First: positions.First - min(positions.First, scanCount), End: positions.First + uint64(len(e.results))}, (*pack.Pack).DecodeKeys, e.findSuperseders)
-		e.dropUnsafeBases()
+		e.retainBases(func(index int) bool {
+			return e.firstSuperseders[hashKeyVersion(e.bases[index].Key, e.bases[index].Version)] == e.candidates[index].position
+		})
 		s.config.Store.VisitValues(e.bases, func(index int, base []byte) bool {
 			e.tryBase(e.candidates[index], base)
 			return true
@@ -129,9 +132,13 @@ func (e *editor) tryRecentBases() {
 		}
 		return true
 	})
+	e.retainBases(func(index int) bool { return !isTried[index] && !e.candidates[index].isLate })
+}
+
+func (e *editor) retainBases(isRetained func(index int) bool) {
 	bases, candidates := e.bases[:0], e.candidates[:0]
-	for index := range isTried {
-		if !isTried[index] && !e.candidates[index].isLate {
+	for index := range e.bases {
+		if isRetained(index) {
 			bases, candidates = append(bases, e.bases[index]), append(candidates, e.candidates[index])
 		}
 	}
@@ -232,7 +239,7 @@ func (e *editor) dropUnsafeBases() {
 		mayBeResolved := isRecent && slices.ContainsFunc(entries, func(entry store.Entry) bool {
 			return entry.Position >= e.positions.End && entry.Dot.Writer != candidate.writer
 		})
-		if err == nil && !isConcurrent && !mayBeResolved && e.firstSuperseders[hashKeyVersion(base.Key, base.Version)] == candidate.position {
+		if err == nil && !isConcurrent && !mayBeResolved {
 			bases, candidates = append(bases, base), append(candidates, candidate)
 		}
 	}

@@ -75,3 +75,22 @@ func TestOnlyTheFirstOfTwoConcurrentEditsHasABase(t *testing.T) {
 		}
 	}
 }
+
+// The first branch goes on after the late edit, so no version before that edit is live when a lagging editor reaches it.
+func TestLaggingEditorGivesNoBaseToALateEditOfAChangedKey(t *testing.T) {
+	relay := newTestServer(t)
+	var links []block.Link
+	for index, parentIndex := range []int{-1, 0, 0, 1} {
+		parent, writer := relay.store.View().Heads[0].Link, block.Writer(1+index)
+		edit := &block.Block{Time: 5, Dot: block.Dot{Writer: writer, Sequence: 1}, Operations: []block.Operation{{Key: []byte("key"), Value: fmt.Appendf(nil, `{"revision":%d}`, index)}}}
+		if parentIndex >= 0 {
+			parent = links[parentIndex]
+			edit.Operations[0].Supersedes = []block.Version{block.NewVersion(5, &parent.Hash)}
+		}
+		links = append(links, relay.ingestContent([]block.Link{parent}, edit))
+	}
+	end := relay.store.View().End
+	if edits := relay.computeEdits(store.Range{First: end - 2, End: end - 1}, 0)[0].edits; edits[0].BaseNumber != 0 {
+		t.Errorf("the late edit is %+v, expected no base", edits)
+	}
+}

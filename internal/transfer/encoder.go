@@ -13,9 +13,11 @@ import (
 const (
 	// editTimeout is the longest that a pack waits for the edits of its blocks.
 	editTimeout = 200 * time.Millisecond
-	// After a burst of up to maxEditLagSegments, a pack for a cellular link waits instead until one step takes editStallTimeout.
+	// After a burst of up to maxEditLagSegments, a pack for a cellular link waits instead until segmentSet.stalledFor is editStallTimeout.
 	// Whole values have over twice the bytes, and their compression would take the CPU time that the edits need.
 	maxEditLagSegments, editStallTimeout = 16, 2 * time.Second
+	// editBlockTime is 60% of the interval of writes at peak load, so that no tablet waits for an editor that cannot catch up.
+	editBlockTime = 2400 * time.Microsecond
 	// editStepBlocks limits one step. A conflict that is over maxLiveEditBlocks behind the end of the log may have been resolved since.
 	editStepBlocks, maxLiveEditBlocks = 256, 1024
 	// sealInterval spaces the searches for a missing segment, and sealRetryDelay follows a failed write.
@@ -88,7 +90,10 @@ func (s *Server) extendOpenSegment(ctx context.Context, view *store.View) bool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	close(set.extended)
-	set.open, set.extended, set.stalledFor = open, make(chan struct{}), 0
+	set.open, set.extended = open, make(chan struct{})
+	if set.stalledFor -= time.Duration(open.positions.End-next) * editBlockTime; set.stalledFor < 0 || open.positions.End == view.End {
+		set.stalledFor = 0
+	}
 	if previous != nil {
 		set.closed = append(set.closed, previous)
 		set.trimClosed(maxUnsealedEditBytes)

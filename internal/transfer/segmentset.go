@@ -39,7 +39,7 @@ type segmentSet struct {
 	open     *segment
 	closed   []*segment
 	extended chan struct{}
-	// stalledFor is how long a sender has waited for the next change, so that a stalled disk delays no further pack.
+	// stalledFor is how long senders have waited for edits, less editBlockTime per edited block, so that a stalled or slow disk delays no further pack.
 	stalledFor time.Duration
 }
 

@@ -9,6 +9,7 @@
 - A new connection's first packs were encoded whole, halved from wherever the tablet was, and encoded again. No other tablet needed those ranges.
 - One own write made a pack private, and a start inside a segment had the rest of it encoded.
 - Cached packs and short plans waited for the one bulk slot, behind that work.
+- A relay with an open query took the few bytes that it had received for the size of a connection, and sent the next one tiny packs.
 - Senders did not wait for the edits of a burst, and compressed whole values instead.
 - An editor that lagged gave bases to late edits whose conflict had been resolved since. Tablets searched their logs for those, or requested them, and a cut during a request turned the next connection to whole values.
 
@@ -19,4 +20,6 @@
 **Cost.** From 16 connections on, up to one block in 64 of a tablet's backlog may be its own. After a burst, a stalled disk delays one push to cellular tablets by 2 s instead of 200 ms.
 A relay holds up to 32 MiB of edits that wait to be sealed. No format or message has changed.
 
-**Tests.** The cases `late_branch_starves_live_tablets` and `late_branch_is_encoded_for_each_tablet`.
+**Tests.** The cases `late_branch_starves_live_tablets` and `late_branch_is_encoded_for_each_tablet`. `TestBacklogIsEncodedOncePerPackSize`, `TestCachedPackNeedsNoBulkSlot`,
+`TestBurstWaitsForItsEditsUntilTheEditorStalls`, `TestEchoFillsTheHolesOfEachPackWithinItsBudget`, `TestBacklogOfANewConnectionReturnsOwnBlocks`,
+`TestLaggingEditorGivesNoBaseToALateEditOfAChangedKey` and `TestOpenQueryKeepsTheSizeOfALongDownload`.
