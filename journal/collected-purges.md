@@ -21,7 +21,7 @@ A version stays purged if the other side's count ends with its very block.
 If the sender has pruned and no live version shows the fork, its bytes equal those of a node that had merged, deleted and purged the write. Telling them apart takes at least one bit per pruned block.
 `TestKnownFaultCollectedPurgeHidesAnEarlierFork` showed that case, and failed at 47eee03 too. It is now `TestKnownFaultPurgeOfAPrunedSenderRemovesAWriteOfAClone`.
 
-Three ways out were examined, and none was built.
+The write's author [now keeps it](bugs/purge-removes-unsent-write-of-clone.md). For any other holder, three ways out were examined. Only the last [was built](bugs/late-edit-becomes-value-after-purge.md), and withdrawn.
 
 | Option | Obstacle |
 |---|---|

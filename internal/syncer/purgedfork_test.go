@@ -258,7 +258,9 @@ func TestPurgeOfAPrunedRelayRemovesNoUnsentWriteOfAClone(t *testing.T) {
 	t.Parallel()
 	for _, cloneCount := range []int{1, 2, 5} {
 		for name, prepare := range map[string]func(author, relay *testNode){
-			"the upload is first":      func(author, _ *testNode) { author.snapshotClient.RecordFailure(author.network.now.Add(time.Minute)) },
+			"the upload is first": func(author, _ *testNode) {
+				author.snapshotClient.RecordFailure(author.network.now.Add(10 * time.Second))
+			},
 			"the state merge is first": (*testNode).takeStateBeforeCarrying,
 			"both start together":      func(_, _ *testNode) {},
 		} {
@@ -279,7 +281,8 @@ func TestPurgeOfAPrunedRelayRemovesNoUnsentWriteOfAClone(t *testing.T) {
 				})
 				network.maintainUntil(time.Second, "the carriers are confirmed", func() bool { return author.countUnreplicated() == 0 })
 				requireWrites(relay)
-				network.maintainFor(2 * time.Minute)
+				network.maintainUntil(time.Minute, "the heads are equal", func() bool { return author.store.View().Digest() == relay.store.View().Digest() })
+				network.maintainFor(5 * time.Second)
 				requireWrites(author)
 				author.requireStateOf(relay, "unsent/0", "unsent/1")
 			})

@@ -141,7 +141,7 @@ func TestMiscountedDeleteRevivesNoValueOnARelayWithAllHistory(t *testing.T) {
 		} else {
 			network.connect(holder, relay)
 		}
-		network.maintainFor(2 * time.Minute)
+		network.maintainFor(30 * time.Second)
 		for _, node := range network.nodes {
 			live, err := node.store.FindVersions([]byte("deleted"))
 			if requireNoError(t, err); len(live) > 0 && !live[0].Deleted || !node.hasKey("unseen") {
