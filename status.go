@@ -114,6 +114,9 @@ func (n *Node) Status() Status {
 		status.Health.Message, status.Health.Action = datasetCommands.ReplaceAllString(status.Health.Message, flag), datasetCommands.ReplaceAllString(status.Health.Action, flag)
 	}
 	switch rights := n.statements.Set.GetRights(n.describeSelf(), n.name); {
+	case status.Health.Severity != SeverityError && !rights.MayConnect() && n.credentials.Role == identity.RoleRelay:
+		status.Health.Action = "The dataset's descriptor does not name this relay, which keeps the dataset since it may have the only copy of writes. " +
+			"Repeat dagkv fleet dataset with this relay among the others; it erases the dataset when a later descriptor omits it."
 	case status.Health.Severity != SeverityError && !rights.MayConnect():
 		status.Health.Action = "This device has no grant for the dataset, and keeps it since it may have the only copy of writes. " +
 			"Grant it write access until it is current; it erases the dataset when that grant ends."
@@ -177,7 +180,7 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) [
 		// Before the first announcement the lag is unknown, and a TLS 1.3 client does not even know whether it is refused.
 		if link, found := value.(*overlay.Link); found && session.HasAnnounced {
 			peer := describePeer(session, link)
-			peer.Connected, peer.Relation = true, session.Relation.String()
+			peer.Connected, peer.Relation, peer.State = true, session.Relation.String(), State(session.State.String())
 			peers = append(peers, peer)
 		}
 	}

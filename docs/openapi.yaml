@@ -1520,6 +1520,7 @@ components:
         address: {type: string}
         direction: {type: string, enum: [inbound, outbound]}
         connected: {type: boolean}
+        state: {type: string, enum: [joining, recovering, ready], description: Only for a connected peer.}
         relation: {type: string}
         round_trip_ms: {type: number}
         read_only: {type: boolean, description: "The peer's grant lets it only read, so it never holds a copy for this node."}

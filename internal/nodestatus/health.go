@@ -179,6 +179,8 @@ type peerSummary struct {
 	// readerCount is the part of connectedCount that may only read.
 	connectedCount, readerCount uint64
 	hasRelay                    bool
+	// joiningCount and recoveringCount are the parts of connectedCount in those states.
+	joiningCount, recoveringCount uint64
 	// lastContact is the latest time at which a peer is known to have been connected.
 	lastContact time.Time
 	// errorSuffix describes one failed connection, for the end of a message.
@@ -200,6 +202,13 @@ func summarizePeers(peers []PeerStatus) peerSummary {
 			summary.hasRelay = summary.hasRelay || peer.Role == string(identity.RoleRelay)
 			if summary.connectedCount++; peer.ReadOnly {
 				summary.readerCount++
+			}
+			switch peer.State {
+			case StateJoining:
+				summary.joiningCount++
+			case StateRecovering:
+				summary.recoveringCount++
+			case StateReady:
 			}
 		} else if peer.LastError != "" && (summary.errorSuffix == "" || summary.refusalAction == "" && action != "") {
 			summary.errorSuffix, summary.refusalAction = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError), action
@@ -245,6 +254,12 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	case status.MergedBlocks+status.StagedBlocks+status.LagBlocks == 0:
 		health.Message += "no connected peer has a dataset"
 		health.Action = "Connect a peer that has the fleet's data. If the fleet is new, stop one node, and run dagkv init on its directory."
+	case status.LagBlocks == 0 && status.State == StateRecovering && peers.joiningCount == peers.connectedCount:
+		health.Message += "every connected peer is new, and so cannot show that it is current"
+		health.Action = "Reconnect a device that it has synced with. To serve possibly older data, run dagkv force-ready."
+	case status.LagBlocks == 0 && status.State == StateJoining && peers.joiningCount+peers.recoveringCount == peers.connectedCount:
+		health.Message += "no connected peer has caught up itself"
+		health.Action = "Connect a peer that is ready, or follow the advice of dagkv status on a connected peer."
 	default:
 		health.Severity = SeverityInfo
 		health.Message += "about " + FormatCount(status.LagBlocks, "block") + " behind"

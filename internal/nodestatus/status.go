@@ -156,6 +156,8 @@ type PeerStatus struct {
 	// Direction is "inbound" or "outbound".
 	Direction string `json:"direction"`
 	Connected bool   `json:"connected"`
+	// State is empty unless the peer is connected.
+	State State `json:"state,omitempty"`
 	// ReadOnly says that the peer's grant lets it only read, so it never holds a copy for this node.
 	ReadOnly bool `json:"read_only,omitempty"`
 	// Relation is "source" (this node follows it), "subscriber" (it follows this node) or "standby".

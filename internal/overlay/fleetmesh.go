@@ -3,6 +3,7 @@ package overlay
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
 	"time"
@@ -17,12 +18,14 @@ const (
 	// Such a connection ends after three of its keepalives are missing.
 	fleetKeepaliveInterval = 10 * time.Second
 	fleetSilenceTimeout    = 7 * fleetKeepaliveInterval / 2
+	// maxFallbackRelays limits the dials that the relays of other datasets add to those of an offline tablet.
+	maxFallbackRelays = 2
 )
 
 // fleetMesh joins the nodes that have no dataset in common. It dials nothing while the node has never had a statement.
 //
-// A relay connects to its seeds, and to a few of the relays that descriptors name. A tablet connects to its seeds
-// only while none of its datasets has a relay. Overlay.mutex guards the fields.
+// A relay connects to its seeds, and to a few of the relays that descriptors name. A tablet connects to its seeds, and to a few relays
+// of other datasets, only while none of its datasets has a relay. Overlay.mutex guards the fields.
 type fleetMesh struct {
 	*Mesh
 	// relaySeeds are the seeds of a relay as of the last change of the statements.
@@ -89,6 +92,31 @@ func (f *fleetMesh) updateRelaySeeds() {
 	f.relaySeeds = o.appendRelayAddresses(slices.Clone(o.config.Seeds), &selected)
 }
 
+// listFallbackSeeds adds relays that hold none of a tablet's datasets to its seeds. They have the descriptors that name the
+// replacements of its own relays. The tablet's name selects them, so the tablets of one depot ask different relays.
+func (f *fleetMesh) listFallbackSeeds() []string {
+	o, set := f.overlay, &f.overlay.config.Statements.Set
+	if len(o.meshes) == 1 { // The tablet syncs no dataset, so it has no relay to replace.
+		return o.config.Seeds
+	}
+	dialled := slices.Clone(o.config.Seeds)
+	for dataset := range o.meshes {
+		dialled = o.appendRelayAddresses(dialled, set.GetDescriptor(dataset))
+	}
+	var candidates []string
+	for _, dataset := range set.ListDescribed() {
+		unrevoked := slices.DeleteFunc(slices.Clone(set.GetDescriptor(dataset).Relays), func(relay statement.Relay) bool { return o.IsRevoked(relay.Name) })
+		candidates = o.appendRelayAddresses(candidates, &statement.Descriptor{Relays: unrevoked})
+	}
+	slices.Sort(candidates)
+	candidates = slices.DeleteFunc(slices.Compact(candidates), func(address string) bool { return slices.Contains(dialled, address) })
+	seeds, offset := slices.Clone(o.config.Seeds), int(crc32.ChecksumIEEE([]byte(o.config.Credentials.Name))>>16)
+	for index := range min(len(candidates), maxFallbackRelays) {
+		seeds = append(seeds, candidates[(offset+index)%len(candidates)])
+	}
+	return seeds
+}
+
 func (f *fleetMesh) updateSeeds(now time.Time) {
 	o := f.overlay
 	if o.enforcedCount == 0 && o.config.Statements.Set.IsDefaultClosed() { // No dataset connects after a change of CA.
@@ -110,5 +138,5 @@ func (f *fleetMesh) updateSeeds(now time.Time) {
 			return
 		}
 	}
-	f.setSeeds(o.config.Seeds)
+	f.setSeeds(f.listFallbackSeeds())
 }

@@ -68,9 +68,11 @@ type PeerStatus struct {
 	Peer
 	// HasAnnounced is false until the peer has accepted the session and told its heads.
 	HasAnnounced bool
-	Relation     Relation
-	RoundTrip    time.Duration
-	LastContact  time.Time
+	// State is that of the peer's last announcement.
+	State       State
+	Relation    Relation
+	RoundTrip   time.Duration
+	LastContact time.Time
 	// Of this node's merged blocks, the peer had SharedCount and lacked LagBlocks at its last announcement. Both are estimates.
 	SharedCount, LagBlocks uint64
 	UnreplicatedBlocks     uint64
@@ -140,7 +142,7 @@ func (r *Replica) HasIndirectRelayRoute() bool {
 func (s *Session) describePeer(view *store.View) PeerStatus {
 	sharedCount := s.countSharedBlocks(view)
 	return PeerStatus{
-		Peer: s.peer, HasAnnounced: s.hasAnnounced(), Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
+		Peer: s.peer, HasAnnounced: s.hasAnnounced(), State: s.offer.latest.State, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
 		SharedCount: sharedCount, LagBlocks: view.BlockCount - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + s.offer.latest.SalvagedBlocks,
 		HasHoleAnswer: s.holeQuery.hasAnswer, isReady: s.isPeerReady(), hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
 	}
