@@ -70,8 +70,8 @@ type memoryLimiter struct {
 	limitBytes, appliedBytes int64
 	lastCollection           time.Time
 	// burst is a leaky bucket of collections.
-	burst                     float64
-	receivedBytes, chunkCount uint64
+	burst                    float64
+	receivedBytes, stepCount uint64
 }
 
 // awaitCollection needs no timer, since wake-ups are most of an idle tablet's CPU time.
@@ -81,8 +81,8 @@ func (l *memoryLimiter) awaitCollection() {
 
 func (l *memoryLimiter) handleCollection() {
 	if readMemoryLimit() == l.appliedBytes {
-		receivedBytes, chunkCount := syncer.CountReceived()
-		if l.recordCollection(time.Now(), receivedBytes, chunkCount); l.limitBytes+getExtraBytes() != l.appliedBytes {
+		receivedBytes, stepCount := syncer.CountReceived()
+		if l.recordCollection(time.Now(), receivedBytes, stepCount); l.limitBytes+getExtraBytes() != l.appliedBytes {
 			l.applyLimit()
 		}
 		l.awaitCollection()
@@ -91,11 +91,11 @@ func (l *memoryLimiter) handleCollection() {
 	}
 }
 
-func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes, chunkCount uint64) {
+func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes, stepCount uint64) {
 	elapsed := now.Sub(l.lastCollection)
 	l.burst += 1 - float64(elapsed)/float64(collectionInterval)
-	isCatchingUp := chunkCount > l.chunkCount || float64(receivedBytes-l.receivedBytes) >= minCatchUpBytes*max(1, elapsed.Seconds())
-	l.lastCollection, l.receivedBytes, l.chunkCount = now, receivedBytes, chunkCount
+	isCatchingUp := stepCount > l.stepCount || float64(receivedBytes-l.receivedBytes) >= minCatchUpBytes*max(1, elapsed.Seconds())
+	l.lastCollection, l.receivedBytes, l.stepCount = now, receivedBytes, stepCount
 	if isCatchingUp || l.burst >= maxCollectionBurst {
 		l.burst, l.limitBytes = maxCollectionBurst, TabletMemoryLimitBytes
 	} else if l.burst <= 0 {

@@ -22,12 +22,12 @@ const (
 	_ = uint(wire.MaxQueryCount - snapshot.MaxAskedBlocks)
 )
 
-var receivedPackBytes, receivedChunkCount atomic.Uint64
+var receivedPackBytes, catchUpStepCount atomic.Uint64
 
-// CountReceived returns the uncompressed size of the packs, and the number of snapshot chunks,
-// that all replicas of the process have received. They tell its memory limit that a catch-up is running.
-func CountReceived() (packBytes, chunkCount uint64) {
-	return receivedPackBytes.Load(), receivedChunkCount.Load()
+// CountReceived returns the uncompressed size of the packs that all replicas of the process have received, and the number of their
+// snapshot chunks and of their calls of Maintain with layers or a large backlog. They tell its memory limit that a catch-up is running.
+func CountReceived() (packBytes, stepCount uint64) {
+	return receivedPackBytes.Load(), catchUpStepCount.Load()
 }
 
 // Message is a decoded frame: a control message, or else a fragment.
@@ -65,7 +65,7 @@ func (s *Session) decodeFrame(now time.Time, frame []byte) (m *Message, err erro
 	if err == nil && m.fragment != nil && m.fragment.Chunk != nil {
 		encoded := m.fragment.Chunk
 		m.decodeChunk = sync.OnceValues(func() (*snapshot.Chunk, error) { return snapshot.DecodeChunk(encoded) })
-		receivedChunkCount.Add(1)
+		catchUpStepCount.Add(1)
 	} else if err == nil && m.fragment != nil && m.fragment.Pack != nil {
 		receivedPackBytes.Add(uint64(m.fragment.Pack.RawSize))
 	}

@@ -23,6 +23,7 @@ func (r *Replica) needsCoresForCatchUp(now time.Time) bool {
 	defer r.mutex.Unlock()
 	if r.countLagBlocks(view) > readiness.MaxInFlightBlocks {
 		r.space.behindAt = now
+		catchUpStepCount.Add(1)
 		return true
 	}
 	// A start usually precedes a catch-up, and a cut only interrupts one.

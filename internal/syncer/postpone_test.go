@@ -35,7 +35,11 @@ func TestMaintenanceWaitsForACatchUpWithinItsLimits(t *testing.T) {
 	expectPostponed(download.SenderReturnTimeout, false, "without a peer")
 
 	end := announceBacklog()
+	_, previousStepCount := CountReceived()
 	expectPostponed(time.Second, true, "far behind")
+	if _, stepCount := CountReceived(); stepCount == previousStepCount {
+		t.Error("CountReceived does not show the catch-up to the memory limit")
+	}
 	end.close(nil)
 	expectPostponed(time.Second, true, "just after a cut")
 	expectPostponed(download.SenderReturnTimeout, false, "long after a cut")

@@ -161,6 +161,9 @@ func (r *Replica) advanceLayers(now time.Time) (more bool) {
 	if r.layerClient.GetStatus().HasPlan {
 		r.discardUnneededDownload(now) // It ends the installation that a saved download has prepared.
 	}
+	if r.layerClient.GetStatus().IsActive {
+		catchUpStepCount.Add(1)
+	}
 	result := r.layerClient.Advance(now)
 	if !result.NeedsUpdate {
 		return result.More
