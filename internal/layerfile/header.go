@@ -146,6 +146,9 @@ func (f *File) readTables(header *codec.Reader) {
 	authorCount, usedCount := header.Count(maxAuthorCount), header.Count(MaxWriterCount)
 	unusedCount := header.Count(MaxWriterCount - usedCount)
 	r := fieldReader{bitReader{data: header.Rest()}, &f.codes}
+	// The size limits the capacities, since the counts may be false. An entry of the context takes over 4 bytes.
+	sizeLimit := len(r.data) / 4
+	f.authors, f.writers = make([][]byte, 0, min(authorCount, sizeLimit)), make([]tableEntry, 0, min(usedCount, sizeLimit))
 	var texts, author []byte
 	for ; len(f.authors) < authorCount && !r.isInvalid; r.isInvalid = r.isInvalid || len(texts) > maxAuthorListBytes {
 		start := len(texts)
@@ -161,6 +164,9 @@ func (f *File) readTables(header *codec.Reader) {
 		entry = tableEntry{ContextEntry: ContextEntry{Writer: entry.Writer + block.Writer(r.read(columnTableWriter)), Count: r.read(columnTableCount)}}
 		if r.readBits(1) == 1 {
 			entry.Check = uint32(r.readBits(32))
+			if f.Context == nil {
+				f.Context = make([]ContextEntry, 0, min(usedCount+unusedCount-i, sizeLimit))
+			}
 			f.Context = append(f.Context, entry.ContextEntry)
 		}
 		if i < usedCount {

@@ -151,6 +151,9 @@ func (c *Cache) loadFile(f *file) error {
 		var count int
 		count, err = io.ReadFull(journal, buffer)
 		for entries := buffer[:count]; len(entries) >= entryBytes; entries = entries[entryBytes:] {
+			if (count-len(entries))%(preloadCount*entryBytes) == 0 {
+				c.table.preloadSets(entries[:min(len(entries), preloadCount*entryBytes)])
+			}
 			hash, size := binary.LittleEndian.Uint32(entries), int(binary.LittleEndian.Uint16(entries[4:]))
 			if size == 0 {
 				c.table.markSuperseded(hash)

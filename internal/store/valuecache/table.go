@@ -1,6 +1,7 @@
 package valuecache
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,6 +53,20 @@ func newTable(slotCount int) *table {
 
 func (t *table) getSet(hash uint32) []slot {
 	return t.slots[int(hash%(1<<17))*wayCount&(len(t.slots)-1):][:wayCount]
+}
+
+// preloadCount is how many sets a replay of the journal loads in one loop, so that their cache misses overlap.
+const preloadCount = 64
+
+// preloadSets takes entries of a journal. Its result only keeps the compiler from removing the loads.
+//
+//go:noinline
+func (t *table) preloadSets(entries []byte) (sum slot) {
+	for ; len(entries) >= entryBytes; entries = entries[entryBytes:] {
+		set := t.getSet(binary.LittleEndian.Uint32(entries))
+		sum += set[0] + set[wayCount-1]
+	}
+	return sum
 }
 
 // find returns nil if hash has no slot.
