@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/norvane/dagkv/internal/apitoken"
@@ -35,12 +36,13 @@ type TokenAuthorization = apitoken.Authorization
 
 const maxTokenDatasets = 1024
 
-var tokenNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN ._@-]{0,63}$`)
+// getTokenNamePattern is lazy, since its result takes 1.4 MB of the heap.
+var getTokenNamePattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\pL\pN][\pL\pM\pN ._@-]{0,63}$`) })
 
 // CreateToken durably adds a token for the HTTP API of this node, and returns its secret. The node keeps only a digest of that. It ignores token.Time.
 func (n *Node) CreateToken(token Token) (secret string, err error) {
 	switch {
-	case !tokenNamePattern.MatchString(token.Name):
+	case !getTokenNamePattern().MatchString(token.Name):
 		return "", fmt.Errorf(`%w: token name %.80q is not 1 to 64 letters, digits, spaces or "._@-" that start with a letter or digit`, ErrInvalid, token.Name)
 	case !token.Access.IsValid():
 		return "", fmt.Errorf("%w: access %.40q is not metrics, read, write or admin", ErrInvalid, token.Access)
