@@ -76,6 +76,13 @@ func open(input io.ReaderAt, size int64, readsTables bool) (*File, error) {
 	return f, nil
 }
 
+// WithInput returns f for another input with the same bytes, which saves the decoding of the header.
+func (f *File) WithInput(input io.ReaderAt) *File {
+	copied := *f
+	copied.input = input
+	return &copied
+}
+
 // ReleaseContext frees the memory of Header.Context, which no Cursor needs. It must not run concurrently with a use of that field.
 func (f *File) ReleaseContext() { f.Context = nil }
 

@@ -238,6 +238,9 @@ func (s *Set) Adopt(merger *Merger, run *index.Run, commit func() error) error {
 			models[source.ModelID] = source.model
 		}
 		f := s.openFile(source.FileInfo, models[source.ModelID])
+		if f.openError == nil {
+			f.layer.Store(source.layer.Load().WithInput(f.handle))
+		}
 		next.lastNumber, next.files, files, err = f.Number, append(next.files, f.FileInfo), append(files, f), errors.Join(err, f.openError)
 	}
 	if len(files) > len(previous.files) {
