@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -10,12 +11,15 @@ import (
 // A pruned peer takes each version that it counts and lacks for purged, if that is older than one of its purges. Only the author has the hashes
 // that refute a count of its clone's blocks. It keeps its unconfirmed versions, and carries them without an origin dot, so that no count applies.
 
+// maxDrawnWriters limits ownClones.drawnWriters. Each backup, clock jump and failed commit adds one.
+const maxDrawnWriters = 32
+
 // ownClones is what this process knows about clones of its writers.
 type ownClones struct {
 	mutex sync.Mutex
-	// drawnWriters has the writers of this process. Only a clone can have more blocks of one than the journal.
+	// drawnWriters has the last writers of this process. Only a clone can have more blocks of one than the journal.
 	// A restored disk image also lacks the last blocks of an earlier writer.
-	drawnWriters  map[block.Writer]bool
+	drawnWriters  []block.Writer
 	refutedCounts map[block.Writer]refutedCount
 }
 
@@ -29,10 +33,7 @@ type refutedCount struct {
 func (c *ownClones) addDrawnWriter(writer block.Writer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.drawnWriters == nil {
-		c.drawnWriters = make(map[block.Writer]bool)
-	}
-	c.drawnWriters[writer] = true
+	c.drawnWriters = append(c.drawnWriters[max(0, len(c.drawnWriters)-maxDrawnWriters+1):], writer)
 }
 
 // includesClone reports whether a peer's count of the writer of run includes a block of a clone of this device.
@@ -42,7 +43,7 @@ func (s *Store) includesClone(count journal.Count, run journal.Run) (bool, error
 	c := &s.own.clones
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return hasOtherHash || count.Last.Sequence > run.Last.Dot.Sequence && c.drawnWriters[count.Last.Writer], err
+	return hasOtherHash || count.Last.Sequence > run.Last.Dot.Sequence && slices.Contains(c.drawnWriters, count.Last.Writer), err
 }
 
 // hasClonedOwnWriter reports whether writer is one of this device, and the peer counts a block of its clone.

@@ -8,7 +8,7 @@
 The author knew by its hashes that the count was false, and used that only to write carriers, which repeat the dot.
 
 **Fix.** A pruned node sends the time limit of its purges with its counts. If the journal refutes such a count, the author keeps its older versions that no relay had confirmed in each state merge, and carries the live ones without an origin dot. Every release decides those by name alone.
-A count is refuted if it names another hash, or exceeds the blocks of a writer that the running process has drawn.
+A count is refuted if it names another hash, or exceeds the blocks of one of the last 32 writers that the running process has drawn. The first version kept them all, which the simulator reported as unbounded in seed 321.
 
 **Other places.** The carriers of single versions, which a full disk uses, lose their dot too. The confirmation is taken as of the refutation, since a relay that merges the author's last block then shows the right hash although it has skipped an earlier one.
 
