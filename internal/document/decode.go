@@ -74,6 +74,9 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 	s.visitMembers(getField("dots"), s.readVisibleDot)
 	s.visitMembers(getField("totals"), s.readTotals)
 	s.visitElements(getField("others"), s.readOther)
+	if d.IsImportedPut() && !s.hasFailed {
+		d.digests.object.digest = computeDigest(d.EncodeObject())
+	}
 	return !s.hasFailed
 }
 

@@ -20,12 +20,19 @@ func (d *Document) IsImportedPut() bool { return d.revertStamp != nil && d.rever
 // ReplaceObject returns a version of d that reads as value, byte for byte, and that has edits only of the leaves which differ.
 // Unlike a put it keeps the origin, so that concurrent patches merge with it. d is unusable afterwards.
 // It returns nil if value needs a put: it is no UTF-8 object with unique names, either has ranks, or the result exceeds maxBytes.
-func (d *Document) ReplaceObject(value []byte, clock int64, maxBytes int) []byte {
+// writer, from NewWriter, is used unless d has it. One for all rows of an import compresses, where one for each would take 6 bytes.
+func (d *Document) ReplaceObject(value []byte, writer uint64, clock int64, maxBytes int) []byte {
 	object, err := parseCallerObject(value)
 	if err != nil || !utf8.Valid(value) || len(d.ListRanks()) > 0 {
 		return nil
 	}
+	if !d.hasStamps && len(d.lastEdits) == 0 {
+		d.origin = d.origin.shortenChecksum() // The checksum is all that does not compress when the stamps are first sent.
+	}
 	dot := d.NextDot(Dot{}, clock)
+	if d.vector.findWriter(writer) < 0 {
+		dot.writer = writer
+	}
 	if _, err := d.Apply(&Patch{object: object, previous: d.EncodeObject(), isWhole: true, comparesText: true}, dot, true); err != nil {
 		return nil
 	}

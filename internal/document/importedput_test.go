@@ -29,7 +29,7 @@ func TestReplacedObjectsReadExactlyAndKeepAnOfflinePatch(t *testing.T) {
 		for clock := range int64(20) {
 			value := generateObject(random, 2)
 			requireNoError(t, d.Parse(stored, 7))
-			if stored = d.ReplaceObject([]byte(value), 200+clock, maxStoredBytes); stored == nil || !json.Valid(stored) {
+			if stored = d.ReplaceObject([]byte(value), 2+uint64(clock)/2, 200+clock, maxStoredBytes); stored == nil || !json.Valid(stored) {
 				t.Fatalf("seed %d: the value %s is stored as %q", seed, value, stored)
 			}
 			requireNoError(t, d.Parse(stored, 7))
@@ -42,5 +42,14 @@ func TestReplacedObjectsReadExactlyAndKeepAnOfflinePatch(t *testing.T) {
 				t.Fatalf("seed %d: the merge of %s is %s with %d conflicts and the error %v, expected %s", seed, stored, d.EncodeObject(), d.CountConflicts(), err, expected)
 			}
 		}
+	}
+}
+
+func TestReplacedObjectDoesNotMergeWithAnotherPutOfTheSameTime(t *testing.T) {
+	var d Document
+	requireNoError(t, d.Parse([]byte(`{"a":1,"b":1}`), 7))
+	requireNoError(t, d.Parse(d.ReplaceObject([]byte(`{"a":2,"b":1}`), 2, 200, maxStoredBytes), 200))
+	if isMerged, err := d.Merge([]byte(`{"a":1,"b":2}`), 7); isMerged || err != nil {
+		t.Errorf("Merge = %v, %v, expected a conflict as a whole", isMerged, err)
 	}
 }

@@ -57,7 +57,7 @@ func (p *importPlanner) encodeChangedRow(row *api.Operation, live []store.Entry)
 	} else if err != nil {
 		return nil, err
 	}
-	if value := merged.ReplaceObject(row.Value, p.patcher.startTime.UnixMilli(), api.MaxValueBytes); value != nil {
+	if value := merged.ReplaceObject(row.Value, p.importer.documentWriter, p.patcher.startTime.UnixMilli(), api.MaxValueBytes); value != nil {
 		return value, nil
 	}
 	return row.Value, nil
