@@ -2,10 +2,59 @@
 
 ## Problem
 
-When many tablets return, a relay had encoded the backlog for each tablet alone, and the tablets that had never left starved.
-[The bug's file](bugs/late-branch-starves-live-tablets.md) has the causes.
+When 300 of 1,000 tablets returned with 15,000 offline writes, the others saw a write after 89 s at p99, and stayed 5,000 blocks behind. Counters on one relay showed that
+its log had grown by 28,000 blocks while it encoded 172,000, and that a fifth of the delivered blocks had whole values. [The bug's file](bugs/late-branch-starves-live-tablets.md) has the causes.
+
+An edit costs a relay about 50 µs, and a compact pack 60 µs per block. So 15,000 late blocks need 2 CPU seconds if each is encoded once. The link needs 1 s for their 1.5 MB.
+A tablet needs about 85 µs per block, so a test machine with five tablets per core needs 6 s or more.
 
 ## Design
 
-A compact pack is cached by its log positions, so the packs of a backlog end at multiples of 256, 64, 16, 4 or 1, whatever a tablet's start and size limit.
-Only the sender that encodes a pack takes a bulk slot. Senders wait for the edits of a burst instead of compressing whole values.
+| Question | Choice | Alternative |
+|---|---|---|
+| Where a backlog's packs end | At multiples of 256, or else of 64, 16, 4 or 1. All sizes are cached, so a pack that is too large for one connection serves the others. | A larger first pack leaves no progress on a short connection. Only packs of 64 would save about 2 s of encoding in the first case, and by estimate cost as much in sends. Not built. |
+| A start inside a stored segment | Shared single packs | The rest of the segment as one group, which was encoded for each start. Removed. |
+| A tablet's own blocks | They stay in a pack, up to 16 of them and one block in 64. A new connection finds them by their author. | Packs of 64 around each hole. Both are measured below. |
+| The bulk slot | Only the sender that encodes a pack takes it, and a plan only after four steps without a result. | No slot for followers: their 67 goroutines starved the editor. |
+| Edits that are not ready | A cellular tablet waits, while the editor keeps up a minimum rate. Complete segments stay in memory until they are sealed. | Whole values have 2.5 times the bytes, and are compressed once more. |
+| The base of a late edit | None, if another writer's later version may hide a conflict | A base whenever the relay's value cache has it. A tablet that joined by state would request thousands. Not built. |
+
+## Results
+
+`late-uploads-stall-depot`, with the same 15,000 late writes made in 46 s, on 16 idle cores. Each column has three runs, except the last, which has two. Times count from the return, in steps of 3 s.
+
+| | Before | With own blocks | Without them |
+|---|---|---|---|
+| Write to visible at p99, all tablets | 19.9, 19.7, 16.5 s | 15.9, 13.6, 13.1 s | 15.7, 18.3 s |
+| Nine in ten live tablets lack under 1,000 blocks | 27, 27, 18 s | 21, 18, 18 s | 21, 30 s |
+| Relay's CPU seconds in 35 s | 36, 38, 32 | 29, 27, 29 | 34, 37 |
+| Bytes per block of a live tablet | 180, 116, 107 | 111, 103, 104 | 112, 111 |
+| Most copies of each block | 1.010 | 1.003 | 1.000 |
+
+So the own blocks stay. The 105 tablets need about 200 CPU seconds for that return, which is 13 s on those cores.
+On 1,000 nodes, in one run each, visible at p99 fell from 89 to 27 s, together with other changes of that hour.
+
+The steps, in `late_branch_starves_live_tablets` with 0.3 of a core. Each row is one run on a busy machine, and adds to those above. From the second row on, the relay offered no layers.
+
+| Change | Current after | Blocks with whole values | Bases requested |
+|---|---|---|---|
+| Aligned packs, own blocks, no slot for cached packs and short plans, a wait for edits | 44 s | 268,000 | 19,000 |
+| Followers take the slot to encode | 52 s | 186,000 | 34,000 |
+| Editor steps of 256 blocks | not in 60 s | 211,000 | 29,000 |
+| No base where a conflict may be hidden | 43 s | 0 | 2,900 |
+
+## Wrong guesses
+
+- **That the relay's encoding was all.** With shared packs, tablets spent two thirds of their CPU time in searches for bases. A cut during a request then turned the next connection to whole values.
+  An exact record of superseded versions showed that 30% of the bases which the editor had checked in the index were wrong. The old editor had hidden some of that by skipping ahead.
+- **That only a resolved conflict is hidden.** Two rules based on that changed nothing. A relay's upstream lacks the late branch for seconds and goes on editing the key, so both live versions follow the late edit.
+- **That a timeout per step detects a slow editor.** Steps just below it would have held all tablets to 128 blocks a second.
+- **That the size estimate of a starved connection must change.** With aligned packs it caused under 1% of the encoded blocks. A tablet cannot tell starvation from a cut in its first pack, so its rule stays.
+
+## What stands in the way
+
+- **A block is encoded three or four times**, not once: in a stored segment, in packs of 256 and of 64, and at the ends of pushes. That no longer grows with the tablets.
+  One encoding for all would need packs that decode without their predecessors, at 55 B per write instead of 31.
+- **A live push with a tablet's own write is encoded for that tablet.** That is about 150,000 blocks in the 35 s above, where each tablet makes 1% of all writes, and most of the relay's 0.55 cores afterwards. In a fleet of 4,000 it is one more encoding.
+- **Conflicts have no base.** Those are 55% of the edits above, since the workload has 20,000 keys with Zipf's distribution.
+- **On 1,000 nodes the test machines were 85 to 97% busy** during the return, and the root changed twice. Relays then lagged each other by up to 6,500 blocks for 10 s.
