@@ -245,25 +245,6 @@ func TestSkippedRowDefeatsAnOlderTicketOfAnotherNode(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestChangedRowMergesWithAnOfflinePatch(t *testing.T) {
-	const first, second = `{"status":"open","site":{"zip":1,"street":"a"},"price":1.0}`, `{"price": 1.00, "site": {"street": "b"}, "status": "open"}`
-	relay, tablet := openEditingNodes(t, first)
-	patchDocument(t, tablet, "order", `{"status":"completed"}`, nil)
-	for i := range 20 {
-		expectImport(t, relay, nil, 1, 1, makePutRow("order", fmt.Sprintf(`{"status":"open","site":{"street":"%d"}}`, i)))
-	}
-	expectImport(t, relay, nil, 1, 1, makePutRow("order", second))
-	expectImport(t, relay, nil, 1, 0, makePutRow("order", second))
-	requireValue(t, relay, "order", second)
-	if document := expectDocument(t, relay, "order", `{"price":1.00,"site":{"street":"b"},"status":"open"}`, 1, 0); document.WriterCount > 10 {
-		t.Errorf("the document has %d writers, expected at most 10", document.WriterCount)
-	}
-	copyHistory(t, tablet, relay)
-	expectDocument(t, relay, "order", `{"price":1.00,"site":{"street":"b"},"status":"completed"}`, 2, 0)
-	expectImport(t, relay, nil, 1, 0, makePutRow("order", second))
-	expectImport(t, relay, dagkv.ErrConditionFailed, 0, 0, makePutRow("order", first))
-}
-
 func TestRepeatedRowKeepsALaterEdit(t *testing.T) {
 	relay, tablet := openEditingNodes(t, `{"technician":"ana"}`)
 	row := dagkv.Operation{Key: "order", Value: []byte(`{"technician":"ben"}`), Previous: []byte(`{"technician":"ana"}`)}
@@ -276,37 +257,6 @@ func TestRepeatedRowKeepsALaterEdit(t *testing.T) {
 	// After another imported edit the row is no repeat.
 	expectImport(t, relay, nil, 2, 2, dagkv.Operation{Key: "order", Patch: []byte(`{"technician":"ana"}`)}, row)
 	expectDocument(t, relay, "order", `{"technician":"ben"}`, 1, 0)
-}
-
-func TestRevertedRowsCanBeImportedAgain(t *testing.T) {
-	const first, second, third = `{"a": 1, "b": 1}`, `{"b": 1, "a": 2}`, `{"a": 2, "b": 3}`
-	for _, row := range []dagkv.Operation{makePutRow("order", third), {Key: "order", Value: []byte(third), Previous: []byte(second)}} {
-		t.Run(fmt.Sprint("previous=", row.Previous != nil), func(t *testing.T) {
-			relay, tablet := openEditingNodes(t, first)
-			expectImport(t, relay, nil, 1, 1, makePutRow("order", second))
-			copyHistory(t, relay, tablet)
-			requireNoError(t, importRows(t.Context(), tablet, row))
-			copyHistory(t, tablet, relay)
-			for _, err := range relay.Revert(t.Context(), dagkv.RevertOptions{Author: "tablet", Since: time.Now().Add(-time.Hour)}) {
-				requireNoError(t, err)
-			}
-			if expectDocument(t, relay, "order", `{"b":1,"a":2}`, 1, 0); row.Previous == nil {
-				requireValue(t, relay, "order", second)
-			}
-			expectImport(t, relay, nil, 1, 1, row)
-		})
-	}
-}
-
-func TestRevertKeepsTheLeavesThatALaterImportHasRepeated(t *testing.T) {
-	relay, tablet := openEditingNodes(t, `{"a":1,"b":1}`)
-	requireNoError(t, importRows(t.Context(), tablet, makePutRow("order", `{"a":2,"b":1}`)))
-	copyHistory(t, tablet, relay)
-	expectImport(t, relay, nil, 1, 1, makePutRow("order", `{"a":2,"b":2}`))
-	for _, err := range relay.Revert(t.Context(), dagkv.RevertOptions{Author: "tablet", Since: time.Now().Add(-time.Hour)}) {
-		requireNoError(t, err)
-	}
-	requireValue(t, relay, "order", `{"a":2,"b":2}`)
 }
 
 func TestRowWithTheChecksumOfAPatchedOriginIsRefused(t *testing.T) {
@@ -333,12 +283,13 @@ func TestDelayedPatchLineKeepsASupersededLeafOfASlowClock(t *testing.T) {
 	}
 }
 
-func TestChangedRowDefeatsAnOlderPatchOfAnUnchangedLeaf(t *testing.T) {
-	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
-	conflicttest.ImportVersions(t, node, "order", uint64(time.Now().Add(-time.Hour).UnixMilli()), []byte(`{"status":"open","due":1}`))
-	ctx := newTicketContext(t, node, true)
-	expectImport(t, node, nil, 1, 1, makePutRow("order", `{"status":"open","due":2}`))
-	if err := importRows(ctx, node, dagkv.Operation{Key: "order", Patch: []byte(`{"status":"abandoned"}`)}); !errors.Is(err, dagkv.ErrStaleTicket) {
-		t.Errorf("the older patch returned %v, expected ErrStaleTicket", err)
-	}
+func TestRevertedRowCanBeImportedAgain(t *testing.T) {
+	relay, tablet := openEditingNodes(t, `{"a":1}`)
+	row := dagkv.Operation{Key: "order", Value: []byte(`{"a":2}`), Previous: []byte(`{"a":1}`)}
+	expectImport(t, tablet, nil, 1, 1, row)
+	copyHistory(t, tablet, relay)
+	revertOrder(t, relay, "tablet", time.Unix(1, 0))
+	expectDocument(t, relay, "order", `{"a":1}`, 1, 0)
+	expectImport(t, relay, nil, 1, 1, row)
+	expectDocument(t, relay, "order", `{"a":2}`, 1, 0)
 }

@@ -83,7 +83,6 @@ func (n *Node) ApplyWithoutAbsentDeletes(ctx context.Context, operations []Opera
 //
 // An import hides no edit. It skips a value that the key already has, or on which its patches build, and fails with ErrConditionFailed
 // at any other put or delete of a patched key. Operation.Previous writes only what has changed, and Operation.Overwrite replaces the key.
-// Otherwise an object that replaces an object is stored with stamps, so that concurrent patches merge with it.
 func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error], batchSize int) (saved int, err error) {
 	return n.table.Import(ctx, operations, batchSize, nil)
 }

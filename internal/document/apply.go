@@ -18,7 +18,7 @@ const noRank = math.MaxUint64
 type Result struct {
 	// HasEdits says that the dot is used.
 	HasEdits bool
-	// ReplacedTime is the latest time of the origin or imported object, of the entries that the patch has replaced or competes with, of the values to which
+	// ReplacedTime is the latest time of the origin, of the entries that the patch has replaced or competes with, of the values to which
 	// it has added, and of the nested objects to which it has added a member. It is at least 1, also for a document that a patch has created.
 	ReplacedTime uint64
 }
@@ -30,8 +30,8 @@ func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, err
 		return Result{}, err
 	}
 	d.revertStamp = nil
-	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: max(d.origin.time, d.digests.object.time, 1)}}
-	a.yieldsToHigherRanks, a.comparesText, a.concurrentBefore = patch.YieldsToHigherRanks && !isConditional, patch.comparesText, patch.ConcurrentBefore
+	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: max(d.origin.time, 1)}}
+	a.yieldsToHigherRanks, a.concurrentBefore = patch.YieldsToHigherRanks && !isConditional, patch.ConcurrentBefore
 	for _, addition := range patch.additions {
 		if err := a.addAmount(d, addition); err != nil {
 			return Result{}, err
@@ -53,7 +53,7 @@ type applier struct {
 	Result
 	dot                                   Dot
 	isConditional, hasPrevious, isNewEdit bool
-	yieldsToHigherRanks, comparesText     bool
+	yieldsToHigherRanks                   bool
 	concurrentBefore                      uint64
 	// path is the JSON Pointer of the current edit.
 	path []byte
@@ -98,7 +98,7 @@ func (a *applier) applyMembers(members *memberList, parent edit) (leastRank uint
 		}
 		// The recursion compares the leaves of two objects. A comparison at each level would take the square of the depth.
 		areObjects := isObject(child.value) && isObject(child.previous)
-		if a.hasPrevious && (bytes.Equal(child.value, child.previous) || !areObjects && !a.comparesText && areValuesEquivalent(child.value, child.previous)) {
+		if a.hasPrevious && (bytes.Equal(child.value, child.previous) || !areObjects && areValuesEquivalent(child.value, child.previous)) {
 			continue
 		}
 		if isNull(child.value) && !child.keepsNulls {

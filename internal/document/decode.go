@@ -24,7 +24,7 @@ type stampDecoder struct {
 
 var stampFieldNames = [...]string{
 	"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", "recent",
-	"undone_times", "object", "row", revertStampName, importStampName,
+	"undone_times", "object", "row", revertStampName,
 }
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
@@ -54,9 +54,6 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 		return !s.hasFailed
 	}
 	d.origin, d.revertStamp = s.readOrigin(getField("base")), s.readRevertStamp(getField(revertStampName))
-	if imported := s.readRevertStamp(getField(importStampName)); imported != nil {
-		d.revertStamp = &RevertStamp{RestoresPut: true, Text: imported.Text}
-	}
 	d.digests = digestStamps{s.readDigest(getField("object")), s.readDigest(getField("row"))}
 	s.readUndoneOrigins(getField("undone"))
 	s.readUndoneTimes(getField("undone_times"))
@@ -74,9 +71,6 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 	s.visitMembers(getField("dots"), s.readVisibleDot)
 	s.visitMembers(getField("totals"), s.readTotals)
 	s.visitElements(getField("others"), s.readOther)
-	if d.IsImportedPut() && !s.hasFailed {
-		d.digests.object.digest = computeDigest(d.EncodeObject())
-	}
 	return !s.hasFailed
 }
 

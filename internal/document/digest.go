@@ -14,7 +14,7 @@ type digestStamp struct{ time, digest uint64 }
 
 // digestStamps let an import recognize its rows after patches have replaced their leaves. Release 2bb644c drops them.
 type digestStamps struct {
-	// object is that of the origin, at the time 0, or of the last ReplaceObject.
+	// object is that of the origin.
 	object digestStamp
 	// row is that of the last imported patch, if that has a previous value.
 	row digestStamp

@@ -48,21 +48,7 @@ type Origin struct {
 
 // Matches reports whether versions with the origins o and other merge.
 func (o Origin) Matches(other Origin) bool {
-	if o.checksum >= shortChecksumBase || other.checksum >= shortChecksumBase {
-		o, other = o.shortenChecksum(), other.shortenChecksum()
-	}
 	return o.time == other.time && (o.checksum == other.checksum || o.checksum == 0 || other.checksum == 0)
-}
-
-// A short checksum is shortChecksumBase, which exceeds every full one, plus the last six digits of that.
-// Release 2bb644c takes it for another origin.
-const shortChecksumBase, shortChecksumModulus = 10_000_000_000, 1_000_000
-
-func (o Origin) shortenChecksum() Origin {
-	if o.checksum > 0 {
-		o.checksum = shortChecksumBase + o.checksum%shortChecksumModulus
-	}
-	return o
 }
 
 // computeChecksum is never 0. It depends on the value and not on its version, which changes if the write is reissued.

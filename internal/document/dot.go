@@ -53,15 +53,10 @@ func (d *Document) NextDot(last Dot, clock int64) Dot {
 	if index := d.vector.findWriter(last.writer); index >= 0 && !isIdle && d.vector.dots[index] == last && last.CanContinueAt(int64(time)) {
 		return Dot{last.writer, max(time, last.time+1)}
 	}
-	return Dot{NewWriter(), time}
-}
-
-// NewWriter returns a random writer.
-func NewWriter() uint64 {
 	// The kernel reseeds in a cloned virtual machine. A generator in the process would give both clones the same writer.
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It cannot fail.
-	return 1 + binary.LittleEndian.Uint64(random[:])%(legacyWriter-1)
+	return Dot{1 + binary.LittleEndian.Uint64(random[:])%(legacyWriter-1), time}
 }
 
 // versionVector has the last dot of each writer, in the order in which the writers were added.

@@ -33,11 +33,7 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	e.appendText(`"` + StampsName + `":{`).appendRevertStamp(d.revertStamp)
 	e.appendText(`"base":`).appendOrigin(d.origin).appendUndoneOrigins(d.undoneOrigins)
 	e.appendUndoneTimes(d.undoneTimes)
-	objectStamp := d.digests.object
-	if d.IsImportedPut() {
-		objectStamp.digest = 0 // It follows from the visible object, and would not compress.
-	}
-	e.appendDigest("object", objectStamp).appendDigest("row", d.digests.row)
+	e.appendDigest("object", d.digests.object).appendDigest("row", d.digests.row)
 	e.appendLegacyStamps(&d.members)
 	e.appendWriters(d.lastEdits)
 	e.appendRecentTimes()

@@ -36,11 +36,9 @@ type Patch struct {
 
 	object, previous []byte
 	isWhole          bool
-	// comparesText makes a leaf differ from its previous value also in the escapes of strings and the notation of numbers.
-	comparesText bool
-	root         pathOptions
-	additions    []addition
-	rowDigest    uint64
+	root             pathOptions
+	additions        []addition
+	rowDigest        uint64
 }
 
 // pathOptions has the options of one member of a patch, and of its descendants.

@@ -6,10 +6,9 @@ import (
 )
 
 // revertStampName is the member of the stamps that holds a RevertStamp. Earlier releases ignore it.
-// importStampName holds one without an Author.
-const revertStampName, importStampName = "revert", "import"
+const revertStampName = "revert"
 
-// RevertStamp describes the revert that has written one version, or ReplaceObject if it has no Author. No patch copies it.
+// RevertStamp describes the revert that has written one version. No patch copies it.
 type RevertStamp struct {
 	// Author and SinceMillis have selected the undone writes.
 	Author      string
@@ -31,7 +30,7 @@ func (d *Document) GetRevertStamp() *RevertStamp { return d.revertStamp }
 // SetRevertStamp sets the stamp that EncodeStored writes.
 func (d *Document) SetRevertStamp(stamp *RevertStamp) { d.revertStamp = stamp }
 
-// EncodeValue is EncodeObject, or the exact bytes of the put that a revert has restored or an import has written.
+// EncodeValue is EncodeObject, or the exact bytes of the put that a revert has restored.
 func (d *Document) EncodeValue() []byte {
 	if d.revertStamp != nil && d.revertStamp.Text != nil {
 		return d.revertStamp.Text
@@ -39,7 +38,7 @@ func (d *Document) EncodeValue() []byte {
 	return d.EncodeObject()
 }
 
-// HasEditsToKeep is IsPatched, except for the edits with which a revert has restored a put, or an import has written one.
+// HasEditsToKeep is IsPatched, except for the edits with which a revert has restored a put.
 func (d *Document) HasEditsToKeep() bool {
 	return d.IsPatched() && (d.revertStamp == nil || !d.revertStamp.RestoresPut)
 }
@@ -49,16 +48,10 @@ func (e *stampEncoder) appendRevertStamp(stamp *RevertStamp) {
 	if stamp == nil {
 		return
 	}
-	textName := `,"text":`
-	if stamp.Author == "" {
-		e.appendText(`"` + importStampName + `":{`)
-		textName = textName[len(","):]
-	} else {
-		e.buffer = quoteText(e.appendText(`"`+revertStampName+`":{"author":`).buffer, stamp.Author)
-		e.appendText(`,"since":`).appendNumber(min(stamp.SinceMillis, maxTime)).appendText(`,"put":`).appendText(strconv.FormatBool(stamp.RestoresPut))
-	}
+	e.buffer = quoteText(e.appendText(`"`+revertStampName+`":{"author":`).buffer, stamp.Author)
+	e.appendText(`,"since":`).appendNumber(min(stamp.SinceMillis, maxTime)).appendText(`,"put":`).appendText(strconv.FormatBool(stamp.RestoresPut))
 	if stamp.Text != nil {
-		e.buffer = quoteText(e.appendText(textName).buffer, stamp.Text)
+		e.buffer = quoteText(e.appendText(`,"text":`).buffer, stamp.Text)
 	}
 	e.appendText("},")
 }

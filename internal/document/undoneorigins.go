@@ -87,7 +87,7 @@ func (d *Document) canAdopt(other *Document) bool {
 	}
 	// A version that stays live beside the patch that has merged it is no sign of a cloned writer.
 	isMerged := d.HasUndoneTime(other.origin) && len(other.lastEdits) > 0 && len(d.listCoveredWriters(other.lastEdits)) == len(other.lastEdits)
-	return other.IsPatched() && !other.IsImportedPut() && !isMerged && d.HasUndoneOrigin(other.origin)
+	return other.IsPatched() && !isMerged && d.HasUndoneOrigin(other.origin)
 }
 
 // alignOrigins prepares the merge of other, which is parsed from value, and has another origin than d. It reports false if they do not merge.

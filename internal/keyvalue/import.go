@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/api"
-	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -47,7 +46,7 @@ func (t *Table) Import(
 		return 0, err
 	}
 	im := &importer{table: t, batchSize: batchSize, raceGuard: t.NewRaceGuard(ctx), reportSkippedRow: reportSkippedRow, firstPatchPosition: math.MaxUint64}
-	im.backdatedKeys, im.documentWriter = make(map[string]bool), document.NewWriter()
+	im.backdatedKeys = make(map[string]bool)
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			im.mutex.Lock()
@@ -82,8 +81,6 @@ type importer struct {
 	batchSize        int
 	raceGuard        *store.RaceGuard
 	reportSkippedRow func(index int, err error)
-	// documentWriter is that of document.Document.ReplaceObject.
-	documentWriter uint64
 
 	// mutex guards the next fields against delayTimer, which commits the complete batches of a slow input.
 	mutex      sync.Mutex

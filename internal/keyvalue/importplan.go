@@ -142,8 +142,6 @@ func (im *importer) planRows(ctx context.Context, rows []api.Operation, startTim
 			}
 			if p.isPatched[row.Key] = isPatch(row); isPatch(row) {
 				patchedBytes += len(operation.Value)
-			} else {
-				patchedBytes += len(operation.Value) - len(row.Value)
 			}
 		}
 		p.addOperation(row, operation)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/memorylimit"
@@ -33,34 +31,11 @@ func (p *importPlanner) prepareRow(ctx context.Context, operation *store.Operati
 		case p.importer.ownBlocks.hasAllValues(live):
 			operation.Condition = p.importer.ownBlocks.hasAllValues
 		default:
-			if isSkipped, err = p.checkImportedRow(row, live); !isSkipped && err == nil {
-				operation.Value, err = p.encodeChangedRow(row, live)
-			}
+			isSkipped, err = p.checkImportedRow(row, live)
 		}
 		return err
 	})
 	return isSkipped, err
-}
-
-// encodeChangedRow returns what row stores in place of live, which has no patch. An object that replaces an object keeps
-// its origin if it can, since a patch that has not replicated yet would otherwise be a conflict as a whole.
-func (p *importPlanner) encodeChangedRow(row *api.Operation, live []store.Entry) ([]byte, error) {
-	isProtected := func(entry store.Entry) bool {
-		return p.importer.raceGuard.IsProtected(entry.Position, entry.Version.Time)
-	}
-	if jsontext.Value(row.Value).Kind() != '{' || live[0].Deleted || slices.ContainsFunc(live, isProtected) {
-		return row.Value, nil
-	}
-	var merged document.Document
-	if _, err := p.importer.table.readDocument(&merged, row.Key, live); isRowError(err) {
-		return row.Value, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if value := merged.ReplaceObject(row.Value, p.importer.documentWriter, p.patcher.startTime.UnixMilli(), api.MaxValueBytes); value != nil {
-		return value, nil
-	}
-	return row.Value, nil
 }
 
 // readRowVersions passes the live versions of operation's key to use, also if it has none, and makes them its condition.
@@ -158,7 +133,7 @@ func (p *importPlanner) prepareStagedRow(operation *store.Operation, row *api.Op
 func (p *importPlanner) checkImportedRow(row *api.Operation, live []store.Entry) (isUnchanged bool, err error) {
 	table := p.importer.table
 	var parsed document.Document
-	isPatched, needsMerge := false, false
+	isPatched := false
 	for i, entry := range live {
 		if entry.Deleted {
 			continue
@@ -174,15 +149,10 @@ func (p *importPlanner) checkImportedRow(row *api.Operation, live []store.Entry)
 		case i > 0 || row.Delete:
 		case !isStamped && bytes.Equal(content.Value, row.Value):
 			return true, nil
-		case isStamped && parsed.IsImportedPut() && len(live) == 1:
-			return bytes.Equal(parsed.EncodeValue(), row.Value), nil
-		default:
-			needsMerge = isStamped
-		}
-	}
-	if needsMerge {
-		if _, err := table.readDocument(&parsed, row.Key, live); err != nil || p.isDocumentUnchanged(&parsed, row.Value, live, isPatched) {
-			return err == nil, err
+		case isStamped:
+			if _, err := table.readDocument(&parsed, row.Key, live); err != nil || p.isDocumentUnchanged(&parsed, row.Value, live) {
+				return err == nil, err
+			}
 		}
 	}
 	if row.Delete && live[0].Deleted && isPatched {
@@ -196,10 +166,10 @@ func (p *importPlanner) checkImportedRow(row *api.Operation, live []store.Entry)
 }
 
 // isDocumentUnchanged accepts the origin of merged only if that can have no patch of an earlier row, which value would have to undo.
-func (p *importPlanner) isDocumentUnchanged(merged *document.Document, value []byte, live []store.Entry, isPatched bool) bool {
+func (p *importPlanner) isDocumentUnchanged(merged *document.Document, value []byte, live []store.Entry) bool {
 	if !merged.IsUnchangedBy(value) {
 		return false
 	}
 	mayHaveOwnPatch := slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Position >= p.importer.firstPatchPosition })
-	return merged.HasVisibleObject(value) || isPatched && !mayHaveOwnPatch && merged.HasUnpatchedLeavesOf(value)
+	return merged.HasVisibleObject(value) || !mayHaveOwnPatch && merged.HasUnpatchedLeavesOf(value)
 }

@@ -38,10 +38,6 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 		return "", err
 	}
 	isPlainTarget := !merged.HasStamps()
-	var stampedPut []byte
-	if earlier := merged.GetRevertStamp(); earlier != nil && earlier.RestoresPut {
-		stampedPut = merged.EncodeValue()
-	}
 	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
 	d.earlierReverts = make(map[document.Origin]block.Version)
 	stamp := &document.RevertStamp{Author: r.options.Author, SinceMillis: r.getSinceMillis()}
@@ -76,10 +72,7 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 	}
 	undone.addToDocument(&merged)
 	err = d.reversion.Finish(merged.NextDot(document.Dot{}, time.Now().UnixMilli()))
-	if d.reversion.IsChanged() && merged.HasVisibleObject(stampedPut) {
-		value = stampedPut
-	}
-	if merged.RestoreOrder(value); stamp.RestoresPut && value != nil && !bytes.Equal(value, merged.EncodeObject()) {
+	if stamp.RestoresPut && value != nil && !bytes.Equal(value, merged.EncodeObject()) {
 		if stamp.Text = value; !utf8.Valid(value) {
 			return "", document.ErrNotDocument // Stamps cannot have the bytes of UTF-16.
 		}
@@ -147,7 +140,6 @@ func (d *documentReverter) undoPatches() error {
 	d.walk.Start(d.table.Store, d.key, d.live)
 	d.walk.AddPending(d.heads)
 	var unselected []block.Version
-	var parsed document.Document
 	mayHaveHiddenEdits := false
 	for len(d.walk.Pending) > 0 {
 		version := d.walk.RemoveNext()
@@ -169,11 +161,9 @@ func (d *documentReverter) undoPatches() error {
 		if err != nil {
 			return err
 		}
-		// An unselected imported put has stated each leaf again, also those that it has not changed.
-		if d.isSelected(step.Author, step.WriteTime) || !d.parseVersion(&parsed, &step) || !parsed.IsImportedPut() {
-			d.walk.AddPending(step.SupersededVersions)
-		}
+		d.walk.AddPending(step.SupersededVersions)
 	}
+	var parsed document.Document
 	for i := 0; i < len(unselected) && d.reversion.IsChanged(); i++ {
 		step, err := d.readContent(unselected[i])
 		if err != nil {

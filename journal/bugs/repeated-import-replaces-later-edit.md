@@ -14,4 +14,4 @@
 
 **Still open.** The repeat is a concurrent edit after a put or a delete of the key, after a patch by 2bb644c, and if the first import had nothing to change in that document.
 
-**Tests.** `repeated_import_replaces_later_edit`, `TestRepeatedRowKeepsALaterEdit`, `TestRevertedRowsCanBeImportedAgain`.
+**Tests.** `repeated_import_replaces_later_edit`, `TestRepeatedRowKeepsALaterEdit`, `TestRevertedRowCanBeImportedAgain`.
