@@ -26,13 +26,15 @@ A tablet needs about 85 µs per block, so a test machine with five tablets per c
 | | Before | With own blocks | Without them |
 |---|---|---|---|
 | Write to visible at p99, all tablets | 19.9, 19.7, 16.5 s | 15.9, 13.6, 13.1 s | 15.7, 18.3 s |
-| Nine in ten live tablets lack under 1,000 blocks | 27, 27, 18 s | 21, 18, 18 s | 21, 30 s |
+| Nine in ten live tablets lack under 1,000 blocks | 27, 30, 18 s | 21, 18, 18 s | 24, 30 s |
 | Relay's CPU seconds in 35 s | 36, 38, 32 | 29, 27, 29 | 34, 37 |
 | Bytes per block of a live tablet | 180, 116, 107 | 111, 103, 104 | 112, 111 |
 | Most copies of each block | 1.010 | 1.003 | 1.000 |
 
 So the own blocks stay. The 105 tablets need about 200 CPU seconds for that return, which is 13 s on those cores.
 On 1,000 nodes, in one run each, visible at p99 fell from 89 to 27 s, together with other changes of that hour.
+A single tablet pays little for the alignment. In `bench orders --writes 600000` at 5 Mbit/s, one run each, a minute away took 0.64 MB before and after.
+Five minutes, by layers, took 3.11 and 3.13 MB, and with a cut every 3 s, 3.17 and 3.23 MB.
 
 The steps, in `late_branch_starves_live_tablets` with 0.3 of a core. Each row is one run on a busy machine, and adds to those above. From the second row on, the relay offered no layers.
 
@@ -58,3 +60,6 @@ The steps, in `late_branch_starves_live_tablets` with 0.3 of a core. Each row is
 - **A live push with a tablet's own write is encoded for that tablet.** That is about 150,000 blocks in the 35 s above, where each tablet makes 1% of all writes, and most of the relay's 0.55 cores afterwards. In a fleet of 4,000 it is one more encoding.
 - **Conflicts have no base.** Those are 55% of the edits above, since the workload has 20,000 keys with Zipf's distribution.
 - **On 1,000 nodes the test machines were 85 to 97% busy** during the return, and the root changed twice. Relays then lagged each other by up to 6,500 blocks for 10 s.
+  In a return every relay has uploads that the others lack, so on busy machines relays blame their sources, and each change restarts a stream.
+  A rule that blames no source while a node merges 1,000 blocks in 2 s did not help, and was not kept. With 14 relays and 150 tablets on 16 saturated cores, visible at p99 was 30.6, 24.7 and 27.0 s
+  with it, and 31.1, 29.2 and 25.5 s without it. Relays changed their source 87 to 132 times either way, so most changes come once delivery has slowed.
