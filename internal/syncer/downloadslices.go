@@ -181,7 +181,9 @@ func (s *Session) switchDownload(now time.Time) (err error) {
 	}
 	suspended := slices.Clone(f.suspended)
 	if f.download != nil && !f.download.IsVerification() {
-		_ = f.download.Close() // It resumes from the last successful save.
+		if f.download.Close() != nil {
+			previous.resume = wire.SnapshotOpen{} // The last successful save may have an earlier target, so the sender must send its own.
+		}
 		f.download, suspended = nil, append(suspended, previous)
 	}
 	f.discard()

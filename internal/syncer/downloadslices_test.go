@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/download"
@@ -150,6 +154,45 @@ func TestSuspendedDownloadIsDiscardedOnceItsGapsAreFilled(t *testing.T) {
 	first.disconnect()
 	f.relay.copyLog(holder)
 	f.maintainUntil(time.Minute, "no download remains", func() bool { return len(f.listDownloadDirectories()) == 0 })
+}
+
+// The saved progress of the second download still has its first target when that is suspended, and its sender has a later one.
+func TestSuspendedDownloadDoesNotResumeWithAnUnsavedTarget(t *testing.T) {
+	t.Parallel()
+	f := newStateUploadFleet(t)
+	var isFailing atomic.Bool
+	f.relay.close()
+	f.relay.fs = errorfs.Wrap(f.relay.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, "transfers/snapshot-1/") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	f.relay.open()
+	files := &f.relay.snapshotFiles
+	f.startUpload(f.addPrunedTablet("first", 20000), 100)
+	f.runUploadsUntil(time.Minute, "a chunk arrives", func() bool { return hasChunks(f.relay.Status(0)) })
+	second := f.startUpload(f.addPrunedTablet("second", 20000), 100)
+	f.runUploadsUntil(time.Minute, "the second download has chunks", func() bool { return second.countBytes() > 70_000 })
+	savedDigest := files.resume.Digest
+	isFailing.Store(true)
+	second.tablet.close()
+	second.tablet.open()
+	second.tablet.write("second/9", 10)
+	f.runUploadsUntil(time.Minute, "the second download has another target", func() bool {
+		return files.owner.name == "second" && files.resume.Digest != savedDigest
+	})
+	f.uploads = f.uploads[:1]
+	second.tablet.disconnect()
+	f.runUploadsUntil(time.Minute, "the first download resumes", func() bool { return files.owner.name == "first" })
+	isFailing.Store(false)
+	f.startUpload(second.tablet, 100)
+	f.runUploadsUntil(5*time.Minute, "the second download resumes", func() bool { return files.owner.name == "second" })
+	if files.resume.Digest == savedDigest {
+		t.Error("the download has resumed with its saved target, expected the target of the sender's view")
+	}
+	f.waitForKey(5*time.Minute, "second/9/9")
+	f.waitForKey(5*time.Minute, "first/19999")
 }
 
 // measureWriteDelay returns the longest time that a write of another tablet takes to the relay, until holds is true.
