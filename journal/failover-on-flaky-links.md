@@ -57,8 +57,8 @@ Six relays and 60 tablets wrote 40 times a second for 150 s, with a kill every 1
 | Write to visible, p99 | 4.3, 4.8, 4.5 | 4.3, 5.1, 4.5 |
 | A tablet's bytes per second, p50 | 8,075, 8,184, 8,317 | 8,050, 8,410, 8,231 |
 
-No tablet received over 1.0001 copies of a block. One run of each build on packet-level links, with up to 3% loss in bursts and then stalls of 2 s, had 3 changes of source before and 2 after.
-Its p99 to visibility was 0.98 s before and 1.06 s after, and with the stalls 2.6 and 3.3 s. That difference was not repeated or traced.
+No tablet received over 1.0001 copies of a block. Three runs of each build used packet-level links, with up to 3% loss in bursts and then stalls of 2 s.
+During those stalls the sources changed 2, 2 and 3 times before, and 1, 0 and 2 times after. The p99 to visibility was 2.6, 2.1 and 2.2 s before, and 3.3, 2.1 and 2.2 s after. The 3.3 s were not traced.
 
 ## What stands in the way
 
