@@ -17,6 +17,7 @@ import (
 	"github.com/norvane/dagkv/internal/layerfile"
 	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // The builder lags, restarts and loses files at random. Every layer that it offers must be the exact difference of two states.
@@ -200,6 +201,23 @@ func TestErasureRemovesTheOnlyLayerIfTheBuilderLags(t *testing.T) {
 	requireNoError(t, r.EraseExpired(r.now, Role{}))
 	if refs := r.findFiles(secret); len(refs) > 0 || r.GetCatalog().FromEmpty != nil {
 		t.Fatalf("after the erasure, the files %v have the value", refs)
+	}
+}
+
+func TestExpiredLayerIsNotFetchedAgainAfterAReconnection(t *testing.T) {
+	r := newMemoryRelay(t, Config{RetentionAge: time.Hour, Exchange: files.NewExchange()})
+	r.write(store.Operation{Key: []byte("customer"), Value: []byte("name")})
+	r.buildAll()
+	upstreamCatalog := r.GetCatalog()
+	r.write(store.Operation{Key: []byte("customer"), Deleted: true})
+	r.pruneAll()
+	for connection := range 3 {
+		upstream := new(Peer)
+		new(Peer).Announce(upstreamCatalog, func(m wire.Message) { requireNoError(t, upstream.Handle(m.(*wire.LayerCatalog))) })
+		if r.Step(t.Context(), r.now, Role{Upstream: upstream}); len(upstream.listAnnounced()) == 0 || len(r.downloading) > 0 {
+			t.Fatalf("connection %d announces %v and downloads %v, expected a layer and no download", connection, upstream.listAnnounced(), r.downloading)
+		}
+		r.Step(t.Context(), r.now, Role{})
 	}
 }
 

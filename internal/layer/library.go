@@ -88,7 +88,7 @@ type Library struct {
 	stored map[files.Ref]*storedFile
 	// downloading has the files that may have a download.
 	downloading []files.Ref
-	// declined has the announced files that have expired.
+	// declined has the files that have expired. Beyond maxLayerCount, it keeps only the announced ones.
 	declined map[files.Ref]bool
 	// mergedCuts has the cuts whose heads the store has merged.
 	mergedCuts map[block.ID]bool

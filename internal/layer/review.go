@@ -163,7 +163,10 @@ func (l *Library) listWanted(announced []files.Ref) (wanted []files.Ref) {
 		}
 		wanted = append(wanted, ref)
 	}
-	l.declined = declined
+	// The next connection announces the same files again.
+	if len(l.declined) > maxLayerCount {
+		l.declined = declined
+	}
 	return wanted
 }
 
