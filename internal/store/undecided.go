@@ -154,9 +154,10 @@ func (s *Store) Decide(verdicts []block.Verdict) error {
 }
 
 // ForgetVerdicts follows the installations that have waited. It keeps the verdicts while a staged block or a carry may need them.
+// A block may stay missing for ever, so its staged descendants keep none, and ask again once it has arrived.
 func (s *Store) ForgetVerdicts() {
 	view := s.GetLatestView()
-	areNeeded := view.IsSweeping || view.StagedCount > 0 || s.NeedsCarry() || s.journal.HasHeldSegments()
+	areNeeded := view.IsSweeping || view.StagedCount > 0 && view.MissingCount == 0 || s.NeedsCarry() || s.journal.HasHeldSegments()
 	s.undecided.mutex.Lock()
 	defer s.undecided.mutex.Unlock()
 	if len(s.undecided.open) == 0 && !areNeeded {
