@@ -45,6 +45,9 @@ The steps, in `late_branch_starves_live_tablets` with 0.3 of a core. Each row is
 | Editor steps of 256 blocks | not in 60 s | 211,000 | 29,000 |
 | No base where a conflict may be hidden | 43 s | 0 | 2,900 |
 
+With layers offered, that build took 56 s. Sealing then took 8% of the relay's quota while tablets waited for edits, so it now waits for the editor.
+That gave 53 and 32 s, which is within the noise of that machine. The case therefore has little margin there: the relay is at its quota throughout, and building layers takes 13% of it.
+
 ## Wrong guesses
 
 - **That the relay's encoding was all.** With shared packs, tablets spent two thirds of their CPU time in searches for bases. A cut during a request then turned the next connection to whole values.

@@ -87,6 +87,19 @@ func TestBurstWaitsForItsEditsUntilTheEditorStalls(t *testing.T) {
 	}
 }
 
+func TestSealingWaitsForTheEditsOfABurst(t *testing.T) {
+	relay := newTestServer(t)
+	relay.writeWorkload(workload.GenerateOrders(1, defaultSegmentBlocks+2*editStepBlocks, 200))
+	for _, end := range []uint64{defaultSegmentBlocks, relay.store.View().End} {
+		for relay.segments.open.positions.End < end {
+			relay.extendOpenSegment(t.Context(), relay.store.View())
+		}
+		if isSealed, err := relay.sealMissingSegment(t.Context()); err != nil || isSealed != (end > defaultSegmentBlocks) {
+			t.Errorf("with the edits up to %d, isSealed is %t and the error %v", end, isSealed, err)
+		}
+	}
+}
+
 func TestEchoFillsTheHolesOfEachPackWithinItsBudget(t *testing.T) {
 	all := store.Range{End: 8 * backlogAlignment}
 	// The first hole exceeds the budget so far, the second is refused, and the last is a long run.

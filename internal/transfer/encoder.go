@@ -140,7 +140,7 @@ func (s *Server) waitForEdits(end uint64, minGain editGain) bool {
 	}
 }
 
-// sealMissingSegment reports false if no segment is missing, or if the disk has too little room for one.
+// sealMissingSegment reports false if no segment is missing, if the disk has too little room for one, or if sealing must wait.
 func (s *Server) sealMissingSegment(ctx context.Context) (isSealed bool, err error) {
 	set, space := s.segments, s.config.Store.GetUnclaimedSpace()
 	hasRoom := space.CountBytesAbove(store.SpaceLow) >= space.ReserveBytes/4
@@ -154,7 +154,7 @@ func (s *Server) sealMissingSegment(ctx context.Context) (isSealed bool, err err
 		}
 	}()
 	positions := set.findMissing(s.config.Store.View())
-	if positions.Len() == 0 || !hasRoom {
+	if positions.Len() == 0 || !hasRoom || set.defersSealing() {
 		return false, nil
 	}
 	g := set.findRecent(positions.First)

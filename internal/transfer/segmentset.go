@@ -43,6 +43,17 @@ type segmentSet struct {
 	stalledFor time.Duration
 }
 
+// defersSealing reports whether the edits of a burst are being computed. Tablets wait for those, and need no sealed segment meanwhile.
+func (s *segmentSet) defersSealing() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	byteCount := 0
+	for _, g := range s.closed {
+		byteCount += g.editBytes
+	}
+	return s.store.View().End > s.open.positions.End+s.getPackBlocks() && s.stalledFor < editStallTimeout && byteCount < maxUnsealedEditBytes/2
+}
+
 // trimClosed keeps the last of closed, and up to maxBytes of those that wait to be sealed. It requires the mutex.
 func (s *segmentSet) trimClosed(maxBytes int) {
 	var kept []*segment
