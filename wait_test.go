@@ -66,12 +66,8 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 	requireNoError(t, fleet.open("tablet", identity.RoleTablet).WaitForBlock(newTestContext(t), superseded.Block))
 }
 
-// The key of the write sorts after more keys than one step of the search visits.
-func TestPrunedPositionNeedsNoPeer(t *testing.T) {
-	fleet := newTestFleet(t)
-	fleet.configure = enableSmallSnapshots
-	relay := fleet.openReady("relay", identity.RoleRelay)
-	written := putValue(t, relay, "order", "open")
+// openPrunedTabletOffline closes relay, and returns a tablet that has its state without its blocks. More keys than one step of a search visits precede "order".
+func openPrunedTabletOffline(t *testing.T, fleet *testFleet, relay *dagkv.Node) *dagkv.Node {
 	for batchIndex := range 10 {
 		var operations []dagkv.Operation
 		for i := range 1000 {
@@ -86,7 +82,34 @@ func TestPrunedPositionNeedsNoPeer(t *testing.T) {
 		t.Fatal("the tablet took no snapshot")
 	}
 	requireNoError(t, errors.Join(relay.Close(), tablet.Close()))
-	requireNoError(t, fleet.open("tablet", identity.RoleTablet).WaitForPosition(newTestContext(t), written.Position))
+	return fleet.open("tablet", identity.RoleTablet)
+}
+
+func TestPrunedPositionNeedsNoPeer(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	written := putValue(t, relay, "order", "open")
+	requireNoError(t, openPrunedTabletOffline(t, fleet, relay).WaitForPosition(newTestContext(t), written.Position))
+}
+
+// The waits outnumber the searches whose progress is kept, and each search needs two steps.
+func TestConcurrentWaitsForPrunedPositionsSucceed(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	positions := make([]dagkv.Position, 400)
+	for i := range positions {
+		positions[i] = putValue(t, relay, fmt.Sprint("order/", i), "open").Position
+	}
+	tablet := openPrunedTabletOffline(t, fleet, relay)
+	ctx, results := newTestContext(t), make(chan error, len(positions))
+	for _, position := range positions {
+		go func() { results <- tablet.WaitForPosition(ctx, position) }()
+	}
+	for range positions {
+		requireNoError(t, <-results)
+	}
 }
 
 func TestPrunedWriteWaitsForARelayOnlyIfUnconfirmed(t *testing.T) {

@@ -65,9 +65,11 @@ func (g *Gate) waitForBlock(ctx context.Context, ref block.Ref, key string, acce
 	return g.WaitAcrossRuns(ctx, func(run *Run) error {
 		cancel, awaited := run.Replica.AwaitBlock(ref, nil), ref
 		defer func() { cancel() }()
-		var isSearching bool
+		searcher := run.writeSearches.newSearcher(ref)
+		defer searcher.releaseSlot()
+		// searchedView is not nil if the last test has left the search unfinished.
+		var searchedView *store.View
 		isReached := func(view *store.View) (bool, error) {
-			isSearching = false
 			if isMerged, err := g.Store.IsMergedByHash(ref); isMerged || err != nil || len(view.Holes) == 0 {
 				return isMerged, err
 			}
@@ -82,7 +84,7 @@ func (g *Gate) waitForBlock(ctx context.Context, ref block.Ref, key string, acce
 					return isNamed, err
 				}
 			}
-			search, err := run.writeSearches.advanceSearch(g.Store, view, ref)
+			search, err := searcher.advanceSearch(g.Store, view)
 			if search.IsFound || err != nil {
 				return err == nil, err
 			}
@@ -91,14 +93,16 @@ func (g *Gate) waitForBlock(ctx context.Context, ref block.Ref, key string, acce
 				awaited = block.Ref{ID: ref.ID}
 				cancel = run.Replica.AwaitBlock(awaited, nil)
 			}
-			isSearching = !search.IsDone
-			return isSearching, nil // The next step needs no new view.
+			if !search.IsDone {
+				searchedView = view
+			}
+			return !search.IsDone, nil // The next step needs no new view.
 		}
-		for {
-			if err := g.WaitForView(ctx, run, isReached); err != nil || !isSearching {
+		for ; ; searchedView = nil {
+			if err := g.WaitForView(ctx, run, isReached); err != nil || searchedView == nil {
 				return err
 			}
-			if err := ctx.Err(); err != nil {
+			if err := searcher.waitForSlot(ctx, run, searchedView); err != nil {
 				return err
 			}
 		}

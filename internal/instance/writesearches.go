@@ -1,9 +1,10 @@
 package instance
 
 import (
+	"context"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
@@ -14,9 +15,10 @@ const maxWriteSearches = 256
 
 // writeSearches lets all waits for one block share a search, and lets a wait continue that of one that has timed out.
 type writeSearches struct {
-	// mutex is held for one step at a time, so all searches together use one core.
-	mutex    sync.Mutex
-	searches *simplelru.LRU[block.Ref, *writeSearch]
+	once     sync.Once
+	searches *lru.Cache[block.Ref, writeSearch]
+	// slot has an element while a wait searches. So all searches together use one core, and each ends before the next one starts.
+	slot chan struct{}
 }
 
 type writeSearch struct {
@@ -25,24 +27,65 @@ type writeSearch struct {
 	snapshotCount uint64
 }
 
-// advanceSearch does one step of the search for a version of the block ref, unless that is done.
-func (w *writeSearches) advanceSearch(source *store.Store, view *store.View, ref block.Ref) (store.WriteSearch, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.searches == nil {
-		w.searches, _ = simplelru.NewLRU[block.Ref, *writeSearch](maxWriteSearches, nil) // Only a size below 1 fails.
+// writeSearcher is the part of one wait in the search for a version of the block ref. Its owner must call releaseSlot.
+type writeSearcher struct {
+	shared  *writeSearches
+	ref     block.Ref
+	hasSlot bool
+}
+
+func (w *writeSearches) newSearcher(ref block.Ref) *writeSearcher {
+	w.once.Do(func() {
+		w.searches, _ = lru.New[block.Ref, writeSearch](maxWriteSearches) // Only a size below 1 fails.
+		w.slot = make(chan struct{}, 1)
+	})
+	return &writeSearcher{shared: w, ref: ref}
+}
+
+// advanceSearch does one step of the search, unless that is done or another wait has the slot.
+func (s *writeSearcher) advanceSearch(source *store.Store, view *store.View) (store.WriteSearch, error) {
+	if !s.hasSlot {
+		select {
+		case s.shared.slot <- struct{}{}:
+			s.hasSlot = true
+		default:
+		}
 	}
-	search, found := w.searches.Get(ref)
+	search, found := s.shared.searches.Get(s.ref)
 	if !found || !search.IsFound && search.snapshotCount < view.SnapshotCount {
-		search = &writeSearch{store.WriteSearch{Ref: ref}, view.SnapshotCount}
-		w.searches.Add(ref, search)
+		search = writeSearch{store.WriteSearch{Ref: s.ref}, view.SnapshotCount}
+	}
+	if s.hasSlot && !search.IsDone {
+		if err := source.AdvanceWriteSearch(&search.WriteSearch); err != nil {
+			return search.WriteSearch, err
+		}
+		s.shared.searches.Add(s.ref, search)
 	}
 	if search.IsDone {
-		return search.WriteSearch, nil
+		s.releaseSlot()
 	}
-	err := source.AdvanceWriteSearch(&search.WriteSearch)
-	if err != nil {
-		w.searches.Remove(ref)
+	return search.WriteSearch, nil
+}
+
+// waitForSlot also returns once view is superseded, since a peer may have identified the block.
+func (s *writeSearcher) waitForSlot(ctx context.Context, run *Run, view *store.View) error {
+	if s.hasSlot {
+		return ctx.Err()
 	}
-	return search.WriteSearch, err
+	select {
+	case s.shared.slot <- struct{}{}:
+		s.hasSlot = true
+	case <-view.Superseded():
+	case <-ctx.Done():
+	case <-run.Running.Done():
+		return context.Cause(run.Running)
+	}
+	return ctx.Err()
+}
+
+func (s *writeSearcher) releaseSlot() {
+	if s.hasSlot {
+		s.hasSlot = false
+		<-s.shared.slot
+	}
 }
