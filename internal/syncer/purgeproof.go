@@ -67,17 +67,19 @@ func (r *Replica) judgeUnprovenPurge(err error) error {
 }
 
 // needsHistoryFromTablets reports whether this node is not ready, and neither is any relay that it knows. Only tablets then have the history,
-// which may include the unsigned purges of the third release, and those of a previous CA. It takes the mutex itself.
+// which may include the purges of the third release, of a previous CA and of a revoked relay. A new tablet waits for no absent relay. It takes the mutex itself.
 func (r *Replica) needsHistoryFromTablets() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	machine := r.readiness.machine
 	// A modified tablet may connect first, and name no relay.
 	mayFindRelay := machine.GetPhase() == readiness.PhaseContacting && r.config.HasOnlyTabletAddresses != nil && !r.config.HasOnlyTabletAddresses()
+	isNewTablet := !r.config.IsRelay && r.State() == StateJoining && !machine.HasServed()
 	return r.State() != StateReady && !mayFindRelay && !slices.ContainsFunc(r.devices.table.ListRelays(), func(name string) bool {
-		if s := r.sessionsByName[name]; s != nil && s.offer.hasAnnouncement {
+		s := r.sessionsByName[name]
+		if s != nil && s.offer.hasAnnouncement {
 			return s.isPeerReady()
 		}
-		return !machine.HasAnsweredUnready(name)
+		return (s != nil || !isNewTablet) && !machine.HasAnsweredUnready(name)
 	})
 }
