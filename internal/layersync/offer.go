@@ -131,7 +131,11 @@ func (b Backlog) prefersBlocks(replaced store.Range, fileBytes int64) bool {
 // prefersKeyRanges counts the blocks after the last cut too, which a builder that lags leaves. It spares most large chains the samples of the log.
 func (b Backlog) prefersKeyRanges(c candidate) bool {
 	totalBytes := c.totalBytes + b.countBytes(store.Range{First: c.replaced.End, End: b.Positions.End}, math.MaxInt64)
-	isEfficient := c.fileBytes >= largeStateBytes && totalBytes <= min(c.fileBytes*9/8, maxRepetition*c.largestBytes)
+	maxBytes := maxRepetition * c.largestBytes
+	if c.replaced.First == 0 {
+		maxBytes = c.largestBytes * 4 / 3 // The first layer is a whole state, whose successors the builder merges from an eighth of its size on.
+	}
+	isEfficient := c.fileBytes >= largeStateBytes && totalBytes <= min(c.fileBytes*9/8, maxBytes)
 	if isEfficient || b.countBytes(b.Positions, b.SnapshotMinBytes) <= b.SnapshotMinBytes {
 		return false
 	}
