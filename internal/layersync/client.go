@@ -234,9 +234,12 @@ func (c *Client) runTransfer(now time.Time, state *machine, result *Result) (err
 	}
 	isDone := false
 	if state.pausesFetches() && state.conditions.IsDrained {
-		if result.More, isDone, err = c.transfer.merge(); err != nil {
-			return err
-		}
+		result.More, isDone, err = c.transfer.merge()
+	} else if c.transfer.contents != nil {
+		err = c.transfer.fetchMissingValues() // A wait for verdicts would otherwise count as a stall of the relays.
+	}
+	if err != nil {
+		return err
 	}
 	progress, err := c.transfer.measure()
 	if state.phase == phaseMerging && progress.savedBytes > c.transfer.initialBytes && (!isDone || !progress.isComplete) {

@@ -147,3 +147,19 @@ func TestOfferedLayersStartWithinTheFetch(t *testing.T) {
 		t.Errorf("the layers start at position %d, and the fetch ends at %d", start, backlog.Positions.End)
 	}
 }
+
+func TestValuesAreTakenWhileTheMergeWaits(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	client := f.tablet.layerClient
+	f.tablet.writeRecords(0, 50, 100)
+	link := f.connect(f.tablet, f.relays[0])
+	f.maintainUntil(time.Minute, "the tablet lacks values", func() bool { return client.GetContentFetch() != nil })
+	f.runUntil(time.Minute, "the relay sends them", func() bool { return link.countSent(&wire.Contents{}) > 0 })
+	f.runFor(time.Second)
+	client.Update(f.now, layersync.Conditions{MayStart: true, MayContinue: true, HasRelay: true, IsDrained: false})
+	if client.Advance(f.now); client.GetContentFetch() != nil {
+		t.Error("the plan still waits for the relay, which has sent all values")
+	}
+	f.finish(1)
+}
