@@ -84,7 +84,11 @@ func (s *Store) CompareOwnCount(count journal.Count, purgeTimeLimit uint64) erro
 }
 
 // isFalselyPurgeable reports whether a peer would take version, whose original has dot, for purged by a count that CompareOwnCount has refuted.
+// A dot past the last own one is the clone's, and nothing refutes its count.
 func (s *Store) isFalselyPurgeable(version block.Version, dot block.Dot) bool {
+	if !s.journal.IsOwn(dot) {
+		return false
+	}
 	c := &s.own.clones
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -290,6 +290,28 @@ func TestPurgeOfAPrunedRelayRemovesNoUnsentWriteOfAClone(t *testing.T) {
 	}
 }
 
+// The clone continues the tablet's last block, so every count is true.
+func TestPurgedWriteOfACloneIsNotKeptAsAnOwnOne(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, author := network.addNode("relay", true), network.addAuthor()
+	author.write("own", 1)
+	relay.copyLog(author)
+	link := network.connect(author, relay)
+	network.maintainUntil(time.Minute, "the author's write is confirmed", func() bool { return author.countUnreplicated() == 0 })
+	link.close(nil)
+	last := author.store.View().Heads[0].Dot
+	relay.writeBlock(block.Dot{Writer: last.Writer, Sequence: last.Sequence + 1}, 3, "cloned")
+	author.copyLog(relay)
+	relay.purgeKey("cloned")
+	relay.collectPurge()
+	network.connect(author, relay)
+	network.maintainUntil(time.Minute, "the state is installed", func() bool { return author.store.View().SnapshotCount > 0 })
+	if author.hasKey("cloned") || !author.hasKey("own/0") {
+		t.Errorf("the author has cloned: %t, own/0: %t, expected only the second", author.hasKey("cloned"), author.hasKey("own/0"))
+	}
+}
+
 // The image was taken before the relay confirmed two writes, which it has since purged. Its count exceeds the image's, as a clone's would.
 func TestRestoredImageRevivesNoPurgedWrite(t *testing.T) {
 	t.Parallel()
