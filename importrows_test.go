@@ -259,6 +259,19 @@ func TestRepeatedRowKeepsALaterEdit(t *testing.T) {
 	expectDocument(t, relay, "order", `{"technician":"ben"}`, 1, 0)
 }
 
+func TestRowIsAppliedAgainOnceAllItsLeavesHaveTheirPreviousValues(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	putValue(t, node, "order", `{"technician":"ana","status":"open"}`)
+	row := dagkv.Operation{Key: "order", Value: []byte(`{"technician":"ben","status":"done"}`), Previous: []byte(`{"technician":"ana","status":"open"}`)}
+	expectImport(t, node, nil, 1, 1, row)
+	patchDocument(t, node, "order", `{"technician":"ana"}`, nil)
+	expectImport(t, node, nil, 1, 0, row)
+	expectDocument(t, node, "order", `{"technician":"ana","status":"done"}`, 1, 0)
+	patchDocument(t, node, "order", `{"status":"open"}`, nil)
+	expectImport(t, node, nil, 1, 1, row)
+	expectDocument(t, node, "order", string(row.Value), 1, 0)
+}
+
 func TestRowWithTheChecksumOfAPatchedOriginIsRefused(t *testing.T) {
 	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
 	putValue(t, node, "part", `{"serial":"plumless"}`)

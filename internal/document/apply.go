@@ -18,6 +18,8 @@ const noRank = math.MaxUint64
 type Result struct {
 	// HasEdits says that the dot is used.
 	HasEdits bool
+	// HasChangedLeaf says that a leaf which the patch sets no longer had the patch's previous value.
+	HasChangedLeaf bool
 	// ReplacedTime is the latest time of the origin, of the entries that the patch has replaced or competes with, of the values to which
 	// it has added, and of the nested objects to which it has added a member. It is at least 1, also for a document that a patch has created.
 	ReplacedTime uint64
@@ -120,7 +122,9 @@ func (a *applier) applyMembers(members *memberList, parent edit) (leastRank uint
 func (a *applier) applyEdit(n *node, change edit) (leastRank uint64, err error) {
 	hasMembers := isObject(change.value) && (!isEmptyObject(change.value) || n.isObject() || isObject(change.previous))
 	if a.hasPrevious && (!hasMembers || !n.isObject()) {
-		change.isConcurrent = change.isConcurrent || !n.hasValue(change.previous) && (n.isPresent() || !isNull(change.previous)) ||
+		isChanged := !n.hasValue(change.previous) && (n.isPresent() || !isNull(change.previous))
+		a.HasChangedLeaf = a.HasChangedLeaf || isChanged
+		change.isConcurrent = change.isConcurrent || isChanged ||
 			a.yieldsToHigherRanks && n.containsEntry(func(e *entry) bool { return e.canWin() && !e.isConflict && e.rank > change.rank })
 	}
 	if a.concurrentBefore > 0 && (!hasMembers || !n.isObject()) {

@@ -188,9 +188,6 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 		unmerged = live // The caller has edited a value that somebody has deleted meanwhile, so the delete stays a conflict.
 	}
 	if p.importer != nil {
-		if merged.HasImportedRow(patch) && !operation.Overwrite {
-			return false, nil // The edits that have followed the row must stay.
-		}
 		if err := p.importer.protectBackdatedEdits(patch, operation, live); err != nil {
 			return false, err
 		}
@@ -201,6 +198,10 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 		return false, err
 	}
 	if p.importer != nil && result.HasEdits {
+		// The edits that have followed a repeated row must stay. If they have restored all its previous leaves, the change may have recurred.
+		if merged.HasImportedRow(patch) && result.HasChangedLeaf && !operation.Overwrite {
+			return false, nil
+		}
 		merged.RecordImportedRow(patch, used.next)
 	}
 	if target.Value, err = merged.EncodeStored(api.MaxValueBytes); err != nil {
