@@ -55,7 +55,7 @@ type csvHeader struct {
 }
 
 // parseCSV makes each row a document, with the text of each cell as a string.
-func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
+func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) (err error) {
 	buffered, prefix, err := peekCSV(transform.NewReader(input, doubledReturnRemover{}))
 	if err != nil {
 		return err
@@ -67,7 +67,12 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 	limiter := &recordLimiter{input: buffered}
 	reader := header.newReader(limiter)
 	var object []byte
-	isAfterNumberedKey := false
+	isAfterNumberedKey, candidate := false, headerCandidate{header: &header}
+	defer func() {
+		if candidate.line > 0 { // It also explains an error in a later row.
+			err = newOtherHeaderError(candidate.line, header.line)
+		}
+	}()
 	keyValues := make([]string, len(t.names))
 	for line, totalLine := 0, 0; ; limiter.startRecord() {
 		cells, err := reader.Read()
@@ -80,12 +85,17 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) error {
 		if err != nil {
 			return describeCSVError(err, line)
 		}
-		// Concatenated files repeat the header.
-		if line, _ = reader.FieldPos(0); line <= header.line || isBlankRow(cells) || slices.EqualFunc(cells, header.names, isColumnName) {
+		if line, _ = reader.FieldPos(0); line <= header.line || isBlankRow(cells) {
 			continue
 		}
-		if header.isOtherHeader(cells, isAfterNumberedKey) {
-			return fmt.Errorf("line %d looks like the header of another file, whose columns differ from those of line %d; import each file by itself", line, header.line)
+		// Concatenated files repeat the header. The rows below that tell nothing about a candidate above it.
+		if slices.EqualFunc(cells, header.names, isColumnName) {
+			candidate.isFinal = candidate.line > 0
+			continue
+		}
+		isCertain, isPossible := header.classifyOtherHeader(cells, isAfterNumberedKey)
+		if candidate.addRow(cells, line, isPossible); isCertain {
+			return newOtherHeaderError(line, header.line)
 		}
 		if totalLine = 0; slices.ContainsFunc(header.keyIndexes, func(index int) bool { return totalPattern.MatchString(cells[index]) }) {
 			totalLine = line
@@ -248,18 +258,18 @@ func (h csvHeader) isBetterThan(other csvHeader) bool {
 	return len(h.names) > len(other.names)
 }
 
-// isOtherHeader reports whether cells has the names of the key's columns in their places, or has those and most other names in any order
+// classifyOtherHeader reports isCertain if cells has the names of the key's columns in their places, or has those and most other names in any order
 // and letter case, or has them after the byte order mark of a concatenated file. Without further evidence, a row that has only
-// those names is a header if they are exact and no cell starts with a digit, or if its key has no digit and isAfterNumberedKey.
-func (h csvHeader) isOtherHeader(cells []string, isAfterNumberedKey bool) bool {
+// those names and no digit in its key isPossible if they are exact and no cell starts with a digit, or if isAfterNumberedKey.
+func (h csvHeader) classifyOtherHeader(cells []string, isAfterNumberedKey bool) (isCertain, isPossible bool) {
 	if !slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index >= len(cells) || !isColumnName(cells[index], h.names[index]) }) {
-		return true
+		return true, false
 	}
 	hasName := func(name string) bool {
 		return slices.ContainsFunc(cells, func(cell string) bool { return strings.EqualFold(trimColumnName(cell), name) })
 	}
 	if slices.ContainsFunc(h.keyIndexes, func(index int) bool { return !hasName(h.names[index]) }) {
-		return false
+		return false, false
 	}
 	nameCount := 0
 	for _, name := range h.names {
@@ -268,16 +278,16 @@ func (h csvHeader) isOtherHeader(cells []string, isAfterNumberedKey bool) bool {
 		}
 	}
 	if nameCount > 1 && 2*nameCount > len(h.names) || strings.HasPrefix(cells[0], "\ufeff") {
-		return true
+		return true, false
 	}
 	if slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index < len(cells) && hasDigit(cells[index]) }) {
-		return false
+		return false, false
 	}
 	lacksExactName := func(index int) bool {
 		return !slices.ContainsFunc(cells, func(cell string) bool { return isColumnName(cell, h.names[index]) })
 	}
 	startsWithDigit := func(cell string) bool { return cell != "" && hasDigit(cell[:1]) }
-	return isAfterNumberedKey || !slices.ContainsFunc(h.keyIndexes, lacksExactName) && !slices.ContainsFunc(cells, startsWithDigit)
+	return false, isAfterNumberedKey || !slices.ContainsFunc(h.keyIndexes, lacksExactName) && !slices.ContainsFunc(cells, startsWithDigit)
 }
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }

@@ -54,6 +54,22 @@ func TestCSVKeepsTheTextOfCells(t *testing.T) {
 	checkOperations(t, Options{Format: FormatCSV, KeyTemplate: "{site name}/{id}.json"}, "id,site name\n1,north\n", `north/1.json={"id":"1","site name":"north"}`)
 }
 
+func TestCSVCellMayHaveTheNameOfTheKeyInAColumnWithRepeats(t *testing.T) {
+	checkOperations(t, csvOptions, "id,a\nk,id\nl,id\n", `o/k={"id":"k","a":"id"}`, `o/l={"id":"l","a":"id"}`)
+	checkOperations(t, csvOptions, "id,a\nk1,x\nl,ID\nm,y\nn,y\np,id\n",
+		`o/k1={"id":"k1","a":"x"}`, `o/l={"id":"l","a":"ID"}`, `o/m={"id":"m","a":"y"}`, `o/n={"id":"n","a":"y"}`, `o/p={"id":"p","a":"id"}`)
+	const refusal = "line 3 looks like the header of another file"
+	checkRefusals(t, csvOptions, map[string]string{
+		"id,a,b\n1,x,y\nc,id,d\nk,2,x\ne,id,f\nl,3,x":        refusal,
+		"id,a,b\n1,x,y\nc,id,d\nk,2,x\nk,2,x":                refusal,
+		"id,a,b\n1,x,y\nc,id,d\nk,2,x\nid,a,b\n3,x,y\n4,x,y": refusal,
+		"id,a,b\n1,x,y\nc,id,d\nk,2,x\ne,f,id\nl,x,3\nm,x,4": refusal,
+		"id,a,b\n1,x,y\nc,id,d\n,2,x":                        refusal,
+		"id,a,b\n1,x,y\nc,d,e,id\nk,x,y,2":                   refusal,
+		"id,a,b\n1,x,y\nc,d,id\nk":                           refusal,
+	})
+}
+
 func TestConvertedLinesHaveTheNumbersOfTheRows(t *testing.T) {
 	_, lines, err := convertText(t, strings.NewReader("id,note\n1,\"a\nb\"\n\n2,c\n2,c\n3,d\n"), csvOptions)
 	if expected := []int{2, 5, 6, 7}; err != nil || !slices.Equal(lines, expected) {

@@ -10,6 +10,6 @@
 
 **Other places.** If the keys have no digits and the name has another letter case, the line is still a row: it equals `ben,ID` under the header `id,state`.
 
-**Cost.** A real row of that form, such as `ana,id`, is refused. Convert such a file to JSON.
+**Cost.** A real row of that form, such as `ana,id`, is refused [unless its column has repeats](csv-cell-with-name-of-key-is-refused.md). Convert such a file to JSON.
 
 **Tests.** `TestCSVErrorsNameTheCause`, `TestCSVKeepsTheTextOfCells`, `csv_import_takes_reordered_header_for_a_row`.
