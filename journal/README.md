@@ -28,6 +28,11 @@ Each file records one design decision: the problem, the options with their numbe
 - [One rule for gaps and senders](gaps.md)
 - [One rule for leaving a slow sender](sender-choice.md)
 - [Where the time goes in the whole fleet](where-the-time-goes.md)
+- [A third of the fleet returns](return-of-a-third.md)
+- [Shared backlog packs](shared-backlog-packs.md)
+- [One tablet's return, after five minutes and after an hour](short-absences.md)
+- [The CPU time of a returning tablet](tablet-cpu.md)
+- [A tablet's failover on flaky links](failover-on-flaky-links.md)
 - [Catch-up speed](catch-up-speed.md)
 - [A tablet's catch-up by layers](layer-catch-up.md)
 - [Work that short connections repeat](short-connections.md)
