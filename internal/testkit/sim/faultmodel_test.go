@@ -69,3 +69,31 @@ func TestVersionMayBeLostOrReturnOnlyWithinTheLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedDeleteNeedsAPurgedVersionThatMayReturn(t *testing.T) {
+	for name, test := range map[string]struct {
+		time                                        uint64
+		isDoubtful, isPurged, isValid, isConcurrent bool
+	}{
+		"miscounted delete":          {time: 2, isDoubtful: true, isPurged: true, isValid: true},
+		"no fault":                   {time: 2, isPurged: true},
+		"no purge":                   {time: 2, isDoubtful: true},
+		"later time":                 {time: 3, isDoubtful: true, isPurged: true},
+		"delete that is no ancestor": {time: 2, isDoubtful: true, isPurged: true, isConcurrent: true},
+	} {
+		m := newModel()
+		value := m.addTestWrite(1, block.Dot{Writer: otherWriter, Sequence: 1}, nil)
+		parent := m.addTestWrite(5, block.Dot{Writer: clonedWriter, Sequence: 1}, value)
+		if m.doubtful.SetTo(parent.index, test.isDoubtful); test.isPurged {
+			m.getKey("key").purgeTimeLimit = 6
+		}
+		if test.isConcurrent {
+			parent = value
+		}
+		operation := block.Operation{Key: []byte("key"), Deleted: true, Supersedes: []block.Version{value.operations[0].Version}}
+		err := m.acceptRepeatedDelete(&modelBlock{history: parent.history}, &block.Block{Time: test.time, Operations: []block.Operation{operation}})
+		if (err == nil) != test.isValid {
+			t.Errorf("%s: acceptRepeatedDelete = %v, expected acceptance: %t", name, err, test.isValid)
+		}
+	}
+}

@@ -53,7 +53,7 @@ func (m *model) acceptPurge(log *store.Store, added *modelBlock, content *block.
 }
 
 // acceptRepeatedDelete sets the submission of a block that no client has written. It must delete one version that its ancestors have
-// superseded and whose key they have purged, at the earliest possible time.
+// superseded, whose key is purged, and that a fault may have kept live on another node, at the earliest possible time.
 func (m *model) acceptRepeatedDelete(added *modelBlock, content *block.Block) error {
 	operation := content.Operations[0]
 	key := m.getKey(string(operation.Key))
@@ -61,8 +61,12 @@ func (m *model) acceptRepeatedDelete(added *modelBlock, content *block.Block) er
 		return fmt.Errorf("block %v has %d operations, and a client submitted none", added, len(content.Operations))
 	}
 	version := operation.Supersedes[0]
-	if v := key.byVersion[version]; v == nil || !containsAny(added.history, v.superseders) || version.Time >= key.purgeTimeLimit || content.Time != version.Time+1 {
+	v := key.byVersion[version]
+	if v == nil || !containsAny(added.history, v.superseders) || version.Time >= key.purgeTimeLimit || content.Time != version.Time+1 {
 		return fmt.Errorf("purge: block %v deletes version %v of key %q at time %d, expected a purged version and the next time", added, version, key.name, content.Time)
+	}
+	if !m.mayReturn(v, []block.Version{version}, &m.doubtful) {
+		return fmt.Errorf("purge: block %v deletes version %v of key %q again, although no fault can have kept it live", added, version, key.name)
 	}
 	m.submitContent(added.Hash, content)
 	added.submission = m.submitted[added.Hash.ID().HashPrefix()]
