@@ -43,3 +43,8 @@ and those waited in the same queue, so it was offered layers again and again, 4,
 The slow failovers are the same backlog. The measure waits for a write that was sent after the fault, and every failover above 8.3 s followed one of the five faults at or after the return.
 
 The checker also found [a tablet that stopped merging](bugs/tablet-stops-merging-after-layers.md), [a false refusal of `If-Match`](bugs/losing-put-fails-version-condition.md), and three downloads that started again.
+
+## The next question
+
+With [shared packs](shared-backlog-packs.md), the machines with relays were only 10% to 25% idle during the return. How much of the remaining delay is theirs?
+A run in which each relay has a machine to itself, and 15 tablets share each of 66 others, answers that.

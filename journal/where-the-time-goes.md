@@ -201,7 +201,68 @@ A tablet that was 12 hours away therefore left exactly at a cut, and took 7 laye
 - I sized the machines for tablets that take layers, at 1.5 s of CPU time for five minutes. The rehearsal showed that they took blocks, and I did not resize the run or change the mix.
 - I took a tablet's live cost for a constant 5% of a core. It doubles after an installation, which left a machine with 24 tablets almost nothing for catching up.
 
-## The next question
+## With layers for short absences: e44bcab5
 
-Does the whole fleet finish within twice its limit once short absences take layers, and a start costs less? The tablets then need machines with at least 0.35 cores for each.
-The history is generated on one of those machines, and copied from there to the others.
+The question was whether the whole fleet finishes within twice its limit once [short absences take layers](short-absences.md), [a tablet's start and installation cost less](tablet-cpu.md), and tablets have 0.38 cores each.
+Relays have 4 cores, and 21 or 22 tablets share each of 190 machines with 8. The history has the seed 7, on which nothing was tuned. Its relay imported all 10.8 million later writes, and built its layers meanwhile.
+
+**The job finished in 142.5 s, which is 1.33 times the limit.** That is one run. A rehearsal of d17a0d97 with 60 tablets took 134.5 s.
+
+| Phase | Tablets | 50% had finished, s | 90% | The last | Link full | Computing | Queued for a core | Disk | Without a peer | Waiting for the relay |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Start | 3,600 | 0.9 | 1.4 | 3.5 | 2% | 20% | 77% | 0% | 1% | 0% |
+| Connect | 3,600 | 0.9 | 1.4 | 3.5 | 4% | 7% | 41% | 0% | 48% | 0% |
+| Download of layers | 3,600 | 5.6 | 42 | 140 | 88% | 3% | 8% | 0% | 0% | 1% |
+| Installation | 3,600 | 6.0 | 43 | 140 | 2% | 33% | 63% | 0% | 0% | 2% |
+| Last blocks | 3,600 | 7.2 | 44 | 143 | 10% | 31% | 53% | 0% | 0% | 6% |
+| **Current** | 3,600 | **7.2** | **44** | **143** | 70% | 8% | 20% | 0% | 1% | 1% |
+| The limit | | 4 | 28 | 107 | | | | | | |
+
+The shares are up to the 90%. The next table has the medians of bytes and CPU time.
+
+| Away, Mbit/s | Limit, s | Current, s: 50%, 90%, last | The same with cuts | MB | CPU, s | Link full | Queued for a core |
+|---|---|---|---|---|---|---|---|
+| 5 minutes, 5 | 4.0 | 7.0, 8.1, 14 | 8.3, 10, 13 | 3.2 | 2.1 | 67% | 25% |
+| 20 | 1.2 | 4.7, 7.0, 15 | 5.3, 7.7, 14 | 3.2 | 1.9 | 23% | 57% |
+| 100 | 0.5 | 4.7, 7.1, 14 | 5.1, 8.3, 14 | 3.2 | 1.9 | 5% | 71% |
+| 1 hour, 5 | 28 | 44, 45, 61 | 51, 54, 57 | 25.5 | 7.3 | 92% | 3% |
+| 20 | 7.2 | 13, 16, 24 | 15, 17, 25 | 25.1 | 5.0 | 73% | 16% |
+| 100 | 1.7 | 9.3, 15, 24 | 9.8, 15, 19 | 25.1 | 4.7 | 19% | 54% |
+| 12 hours, 20 | 68 | 84, 85, 94 | 94, 97, 100 | 200 | 13 | 95% | 1% |
+| 100 | 14 | 21, 29, 41 | 23, 26, 30 | 199 | 9.2 | 71% | 14% |
+| Empty, 20 | 107 | 123, 124, 127 | 138, 143, 143 | 297 | 17 | 97% | 1% |
+| 100 | 22 | 28, 40, 43 | 34, 43, 43 | 296 | 11 | 80% | 10% |
+
+| Relays | Cores computing, of 4: median, highest | Samples in disk wait | Sent, Mbit/s |
+|---|---|---|---|
+| Up to the 90% | 0.74, 1.16 | 0%, 7% | 309, 556 |
+| The tail | 0.49, 0.87 | 0%, 16% | 54, 103 |
+
+| Single requests, ms | p50 | p99 |
+|---|---|---|
+| A write is acknowledged: before the return; up to the 90% | 3; 5 | 21; 80 |
+| It is visible on one current tablet with a sound link | 310; 379 | 467; 779 |
+| It is visible on all of them, against a target of 1,200 at p99 | 455; 777 | 781; 1,391, and 1,887 in the tail |
+
+The last row has 39, 89 and 197 traces, so its p99 is at or near the maximum.
+
+### Why the last ones were last
+
+They had more work. The last tenth had 25 MB on 5 Mbit/s, or 200 MB and more on 20, and their links were full for 82% to 97% of the time. The last six were empty, on 20 Mbit/s that was cut every 3 s.
+
+- **The product's part of the last tablet's 36 s above the limit:** 33 MB more than the smallest encoding, which include the writes made meanwhile, are 13 s. About 70 cuts are 15 s, the difference from the sound links, at two or three round trips each.
+  The start, the installation and the last blocks are the rest.
+- **The test machines' part** is the time queued for a core: 1% to 5% for those tablets, but over half for five minutes on a fast link, since 19 tablets start on 8 cores at once.
+  The hosts took 2% of the median machine's CPU time, and 50% of the worst one's.
+
+So the job is now bound by the links, and what remains is bytes: an hour takes 25 MB where 17.3 have been shown. That needs a better value model or fewer names in a layer, which would change the layers' format.
+
+### What held
+
+All 46,642 writes were acknowledged and merged. All 4,060 nodes ended with the same heads and the same 32,941 records of one depot. All relays and 190 tablets were compared in all 1,976,540 records.
+A tablet's peak RSS was 97 MiB in the median and at most 119, and a relay's at most 697. No plan of layers failed.
+
+### Wrong guesses
+
+- That an import of 10.8 million blocks is too slow for this benchmark. Half of its time looked up superseded versions by their hashes. It now tries the key's live versions first, and 9 million took 24 minutes on 8 cores.
+- The tablets still share a warm page cache, and the tablet that was 12 hours away still left exactly at a cut. Both favour them.
