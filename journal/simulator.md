@@ -131,6 +131,7 @@ with whole history would, and then excuses no lost write. The limit is in the gu
 One seed stayed stuck with 0 free bytes on a disk of 2 MB whose value runs were 1 MB. The reserve is meant to hold ten runs, so small disks got runs of 48 kB. That hid writes which the reserve did not count, and is undone; see [disk-space.md](disk-space.md).
 
 Letting state cross gaps hid `drop-packs-during-gap` from the check of I7 in all 400 seeds. Seeds without pruning now withhold the state too, and each opens a fresh gap for that check.
+At e44bcab5 none of the seeds of CI detected it again. A search of 901 higher seeds found 14 that reach that check with the state withheld, and 2 of those detect it: 435 and 5537, now in `rareSeeds`. A scripted seed would survive a renumbering, and is not written.
 Convergence is slower where state moves, since a relay waits 5 s for blocks on each hop: the p99 of 400 seeds rose from 10 s to 37 s, and a line of eight nodes took 51 s.
 
 Open: relays that are joined only through tablets, on connections of 3 s, never form one tree, and a replaced disk then waits for the far relay. That failed 1 of about 2,000 seeds.

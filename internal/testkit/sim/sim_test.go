@@ -28,7 +28,7 @@ const minCoveringSeedCount = 400
 const journalSeedCount = 8
 
 // rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
-var rareSeeds = []uint64{309, 357, 417, 951, 1221}
+var rareSeeds = []uint64{309, 357, 417, 951, 1221, 435, 5537}
 
 // regressionSeeds have failed before a fix, until a change to the protocol renumbers them. The default run of TestSeeds includes them.
 var regressionSeeds = []uint64{258, 3194, 4057, 4206, 100272, 105041}
