@@ -109,8 +109,10 @@ func TestConcurrentWaitsForPrunedPositionsSucceed(t *testing.T) {
 	for _, position := range positions {
 		go func() { results <- tablet.WaitForPosition(ctx, position) }()
 	}
-	// All searches would take a minute under the race detector.
-	const awaitedCount = 32
+	awaitedCount := len(positions)
+	if timeoutFactor > 1 {
+		awaitedCount = 32 // All searches would take a minute under the race detector.
+	}
 	for range awaitedCount {
 		requireNoError(t, <-results)
 	}
