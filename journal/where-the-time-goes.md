@@ -250,7 +250,7 @@ The last row has 39, 89 and 197 traces, so its p99 is at or near the maximum.
 
 They had more work. The last tenth had 25 MB on 5 Mbit/s, or 200 MB and more on 20, and their links were full for 82% to 97% of the time. The last six were empty, on 20 Mbit/s that was cut every 3 s.
 
-- **The product's part of the last tablet's 36 s above the limit:** 33 MB more than the smallest encoding, which include the writes made meanwhile, are 13 s. About 70 cuts are 15 s, the difference from the sound links, at two or three round trips each.
+- **The product's part of the last tablet's 36 s above the limit:** 33 MB more than the smallest encoding, which include the writes made meanwhile, are 13 s. About 45 cuts are 15 s, the difference from the sound links, which is three round trips each.
   The start, the installation and the last blocks are the rest.
 - **The test machines' part** is the time queued for a core: 1% to 5% for those tablets, but over half for five minutes on a fast link, since 19 tablets start on 8 cores at once.
   The hosts took 2% of the median machine's CPU time, and 50% of the worst one's.
