@@ -15,4 +15,4 @@ Two such sizes above that sum block the handler for good. Missing bases are freq
 
 **Cost.** None.
 
-**Tests.** `TestCompactPayloadsHaveNoRawSize` shows the false sizes. No test shows the stall.
+**Tests.** `TestCompactPayloadsHaveNoRawSize` shows the false sizes. No test shows the stall. It did not recur in four later runs of that scenario, or at full size.
