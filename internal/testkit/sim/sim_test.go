@@ -28,14 +28,14 @@ const minCoveringSeedCount = 400
 const journalSeedCount = 8
 
 // rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
-var rareSeeds = []uint64{309, 357, 417, 951, 1221, 435, 5537}
+var rareSeeds = []uint64{309, 357, 417, 951, 1221}
 
 // regressionSeeds have failed before a fix, until a change to the protocol renumbers them. The default run of TestSeeds includes them.
 var regressionSeeds = []uint64{258, 3194, 4057, 4206, 100272, 105041}
 
 // scriptedSeeds have a fixed order of events, which a change to the protocol does not renumber. The default run of TestSeeds includes them.
 var scriptedSeeds = []uint64{
-	firstLateOriginalSeed,
+	firstOpenGapSeed, firstLateOriginalSeed,
 	firstDownloadSeed, firstDownloadSeed + 1, firstDownloadSeed + 2, firstDownloadSeed + 3,
 	firstRecoveringRelaySeed, firstRecoveringRelaySeed + 1, firstRecoveringRelaySeed + 2, firstRecoveringRelaySeed + 3,
 }
