@@ -252,8 +252,11 @@ func TestRepeatedRowKeepsALaterEdit(t *testing.T) {
 	copyHistory(t, relay, tablet)
 	patchDocument(t, tablet, "order", `{"technician":"cleo"}`, nil)
 	copyHistory(t, tablet, relay)
-	expectImport(t, relay, nil, 1, 0, row)
-	expectDocument(t, relay, "order", `{"technician":"cleo"}`, 1, 0)
+	// The change may have recurred, so the row is a conflict. A further repeat writes nothing.
+	for _, blockCount := range []uint64{1, 0} {
+		expectImport(t, relay, nil, 1, blockCount, row)
+		expectDocument(t, relay, "order", `{"technician":"cleo"}`, 1, 1)
+	}
 	// After another imported edit the row is no repeat.
 	expectImport(t, relay, nil, 2, 2, dagkv.Operation{Key: "order", Patch: []byte(`{"technician":"ana"}`)}, row)
 	expectDocument(t, relay, "order", `{"technician":"ben"}`, 1, 0)
@@ -265,11 +268,29 @@ func TestRowIsAppliedAgainOnceAllItsLeavesHaveTheirPreviousValues(t *testing.T) 
 	row := dagkv.Operation{Key: "order", Value: []byte(`{"technician":"ben","status":"done"}`), Previous: []byte(`{"technician":"ana","status":"open"}`)}
 	expectImport(t, node, nil, 1, 1, row)
 	patchDocument(t, node, "order", `{"technician":"ana"}`, nil)
-	expectImport(t, node, nil, 1, 0, row)
-	expectDocument(t, node, "order", `{"technician":"ana","status":"done"}`, 1, 0)
+	expectImport(t, node, nil, 1, 1, row)
+	expectDocument(t, node, "order", `{"technician":"ana","status":"done"}`, 1, 1)
 	patchDocument(t, node, "order", `{"status":"open"}`, nil)
 	expectImport(t, node, nil, 1, 1, row)
 	expectDocument(t, node, "order", string(row.Value), 1, 0)
+}
+
+func TestRepeatedRowKeepsALaterPut(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	row := dagkv.Operation{Key: "order", Value: []byte(`{"technician":"ben","status":"done"}`), Previous: []byte(`{"technician":"ana","status":"open"}`)}
+	putValue(t, node, "order", string(row.Previous))
+	expectImport(t, node, nil, 1, 1, row)
+	putValue(t, node, "order", `{"technician":"cleo","status":"done"}`)
+	patchDocument(t, node, "order", `{"technician":"dan"}`, nil)
+	for _, blockCount := range []uint64{1, 0} {
+		expectImport(t, node, nil, 1, blockCount, row)
+		expectDocument(t, node, "order", `{"technician":"dan","status":"done"}`, 1, 1)
+	}
+	// A leaf that has its previous value takes the change, and a higher rank wins.
+	putValue(t, node, "order", `{"technician":"cleo","status":"open"}`)
+	row.Ranks = map[string]uint32{"technician": 1}
+	expectImport(t, node, nil, 1, 1, row)
+	expectDocument(t, node, "order", string(row.Value), 1, 1)
 }
 
 func TestRowWithTheChecksumOfAPatchedOriginIsRefused(t *testing.T) {

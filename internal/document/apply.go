@@ -34,6 +34,7 @@ func (d *Document) Apply(patch *Patch, dot Dot, isConditional bool) (Result, err
 	d.revertStamp = nil
 	a := &applier{dot: dot, isConditional: isConditional, hasPrevious: patch.previous != nil, isNewEdit: patch.IsNewEdit, Result: Result{ReplacedTime: max(d.origin.time, 1)}}
 	a.yieldsToHigherRanks, a.concurrentBefore = patch.YieldsToHigherRanks && !isConditional, patch.ConcurrentBefore
+	a.repeatPolicy = patch.RepeatPolicy
 	for _, addition := range patch.additions {
 		if err := a.addAmount(d, addition); err != nil {
 			return Result{}, err
@@ -57,6 +58,7 @@ type applier struct {
 	isConditional, hasPrevious, isNewEdit bool
 	yieldsToHigherRanks                   bool
 	concurrentBefore                      uint64
+	repeatPolicy                          RepeatPolicy
 	// path is the JSON Pointer of the current edit.
 	path []byte
 }
@@ -70,6 +72,8 @@ type edit struct {
 	replaces, keepsNulls bool
 	// isConcurrent says that somebody has changed the member since the previous value. The edit then replaces nothing.
 	isConcurrent bool
+	// isOverridden, which implies isConcurrent, says that the edit cannot win.
+	isOverridden bool
 }
 
 // applyMembers applies the members of the object of parent. It returns the least rank of the edits that have replaced something.
@@ -124,7 +128,9 @@ func (a *applier) applyEdit(n *node, change edit) (leastRank uint64, err error) 
 	if a.hasPrevious && (!hasMembers || !n.isObject()) {
 		isChanged := !n.hasValue(change.previous) && (n.isPresent() || !isNull(change.previous))
 		a.HasChangedLeaf = a.HasChangedLeaf || isChanged
-		change.isConcurrent = change.isConcurrent || isChanged ||
+		change.isOverridden = change.isOverridden || a.repeatPolicy == YieldAllLeaves || a.repeatPolicy == YieldChangedLeaves && isChanged &&
+			(change.rank == 0 || n.containsEntry(func(e *entry) bool { return e.canWin() && e.rank >= change.rank }))
+		change.isConcurrent = change.isConcurrent || change.isOverridden || isChanged ||
 			a.yieldsToHigherRanks && n.containsEntry(func(e *entry) bool { return e.canWin() && !e.isConflict && e.rank > change.rank })
 	}
 	if a.concurrentBefore > 0 && (!hasMembers || !n.isObject()) {
@@ -171,7 +177,7 @@ func (n *node) hasValue(value []byte) bool {
 }
 
 func (a *applier) setLeaf(n *node, change edit) (rank uint64, err error) {
-	written := entry{dot: a.dot, value: change.value, rank: change.rank}
+	written := entry{dot: a.dot, value: change.value, rank: change.rank, isOverridden: change.isOverridden}
 	if change.isConcurrent {
 		a.recordTimes(n)
 		a.addConcurrentEntry(n, written)
@@ -199,7 +205,7 @@ func (a *applier) addConcurrentEntry(n *node, written entry) {
 	if (isCounter || b.winner < 0 || b.isObject) && n.hasValue(written.value) || !a.isNewEdit && slices.ContainsFunc(b.entries, isCovering) {
 		return
 	}
-	if a.HasEdits = true; !isCounter {
+	if a.HasEdits = true; !isCounter && !written.isOverridden {
 		b.removeEntries(func(e *entry) bool {
 			return e.canWin() && compareStamps(e, &written) < 0 && areValuesEquivalent(e.value, written.value)
 		})

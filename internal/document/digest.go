@@ -62,6 +62,12 @@ func (d *Document) HasImportedRow(patch *Patch) bool {
 	return patch.rowDigest != 0 && patch.rowDigest == d.digests.row.digest
 }
 
+// MayHaveLostImportedRow reports whether a put, or a patch by release 2bb644c, may have removed the stamp of an earlier import of patch.
+// That is ruled out if d has the stamp of an imported row, or builds on the previous value of patch.
+func (d *Document) MayHaveLostImportedRow(patch *Patch) bool {
+	return patch.previous != nil && d.digests.row == digestStamp{} && d.digests.object.digest != computeDigest(patch.previous)
+}
+
 // RecordImportedRow follows the Apply of a patch of an import, under dot.
 func (d *Document) RecordImportedRow(patch *Patch, dot Dot) {
 	if patch.rowDigest != d.digests.row.digest {

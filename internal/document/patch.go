@@ -33,6 +33,8 @@ type Patch struct {
 	YieldsToHigherRanks bool
 	// ConcurrentBefore says that p may be older than the edits before that time. It replaces none of them, so the loser of each leaf is a conflict.
 	ConcurrentBefore uint64
+	// RepeatPolicy applies to a patch with a previous value.
+	RepeatPolicy RepeatPolicy
 
 	object, previous []byte
 	isWhole          bool
@@ -40,6 +42,18 @@ type Patch struct {
 	additions        []addition
 	rowDigest        uint64
 }
+
+// RepeatPolicy says which edits of a row become conflicts that cannot win, because the document's values may have replaced an earlier import of that row.
+type RepeatPolicy uint8
+
+const (
+	// YieldNoLeaves is for a row that is no repeat.
+	YieldNoLeaves RepeatPolicy = iota
+	// YieldChangedLeaves selects the leaves that no longer have their previous value, unless the row has a higher rank.
+	YieldChangedLeaves
+	// YieldAllLeaves changes no visible value.
+	YieldAllLeaves
+)
 
 // pathOptions has the options of one member of a patch, and of its descendants.
 type pathOptions struct {

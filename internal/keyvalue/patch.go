@@ -192,15 +192,20 @@ func (p *patcher) applyPatch(target *store.Operation, operation *api.Operation, 
 			return false, err
 		}
 	}
+	mayBeRepeat := p.importer != nil && !operation.Overwrite
+	if mayBeRepeat && merged.MayHaveLostImportedRow(patch) {
+		patch.RepeatPolicy = document.YieldChangedLeaves
+	}
 	used := p.selectDot(&merged, operation.Key, patch, live)
 	result, err := merged.Apply(patch, used.next, namesVersions(operation))
 	if err != nil {
 		return false, err
 	}
 	if p.importer != nil && result.HasEdits {
-		// The edits that have followed a repeated row must stay. If they have restored all its previous leaves, the change may have recurred.
-		if merged.HasImportedRow(patch) && result.HasChangedLeaf && !operation.Overwrite {
-			return false, nil
+		// The edits that have followed a repeated row must stay. The same change may instead have recurred, so the row becomes a conflict.
+		if mayBeRepeat && merged.HasImportedRow(patch) && result.HasChangedLeaf && patch.RepeatPolicy != document.YieldAllLeaves {
+			patch.RepeatPolicy = document.YieldAllLeaves
+			return p.applyPatch(target, operation, patch, live)
 		}
 		merged.RecordImportedRow(patch, used.next)
 	}

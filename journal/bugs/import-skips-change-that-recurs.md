@@ -2,16 +2,20 @@
 
 **Found by** a model reviewer of [the fix for repeated imports](repeated-import-replaces-later-edit.md).
 
-**Symptom.** Tuesday's file assigned an order to Ben, and a dispatcher gave it back to Ana. Thursday's file assigned it to Ben again. The import succeeded, and the order stayed with Ana, without a conflict.
+**Symptom.** Tuesday's file assigned an order to Ben, and a dispatcher gave it back to Ana, or after that to Cleo. Thursday's file assigned it to Ben again. The import succeeded, and Ben was neither the value nor a conflict.
 
-**Cause.** Wednesday's row, from Ben to Ana, had nothing to change, so the stamp `row` was still Tuesday's. Thursday's row equalled that.
+**Cause.** Wednesday's row, from Ben to Ana, had nothing to change, so the stamp `row` was still Tuesday's. Thursday's row equalled that, and was skipped as a repeat.
 
-**Fix.** A row with that digest is skipped only if one of the leaves that it changes no longer has its previous value.
+**Fix.** No row is skipped for its digest. If all leaves that it changes have their previous values, it is applied. Otherwise each of its edits is stored as a conflict that cannot win, so a true repeat changes no value, and a recurred change is reported.
 
-**Rejected.** Wednesday's row could write a version that only replaces the stamp. Each row that merely echoes a patch would then be a write, which could win against an offline put or delete.
+**Rejected.**
 
-**Other places.** If a further patch has assigned the order to Cleo, Thursday's row is still skipped, where release 2bb644c left a conflict. The document is then the same as before a true repeat. Only a write for Wednesday's row, or a conflict for every repeat, would keep it.
+- A digest of both files. Thursday's two files can equal Tuesday's byte for byte.
+- Wednesday's row could write a version that only replaces the stamp. That could win against an offline put or delete, and there is no such row if the previous file is an export.
 
-**Cost.** A true repeat is applied again if patches have set all its leaves back, as in release 2bb644c. No node can tell it from a new change.
+**Other places.** [A repeat after a put](repeated-import-replaces-later-put.md).
 
-**Tests.** `import_skips_change_that_recurs`, `TestRowIsAppliedAgainOnceAllItsLeavesHaveTheirPreviousValues`; `import_skips_recurring_change_after_patch` is an expected failure.
+**Cost.** A true repeat writes one version, with a conflict for each leaf that somebody has edited since. Release 2bb644c left as many, and let the row win. A further repeat writes nothing.
+A true repeat is applied again if patches have set all its leaves back. No node can tell it from a new change.
+
+**Tests.** `import_skips_change_that_recurs`, `import_skips_recurring_change_after_patch`, `TestRepeatedRowKeepsALaterEdit`, `TestRowIsAppliedAgainOnceAllItsLeavesHaveTheirPreviousValues`.
