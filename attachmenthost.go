@@ -3,10 +3,12 @@ package dagkv
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/attachment"
+	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/instance"
 	"github.com/norvane/dagkv/internal/store"
@@ -81,13 +83,43 @@ func (h attachmentHost) WaitForConfirmation(ctx context.Context, blockCount uint
 
 // ScanValues goes on after a value that it cannot read, and then returns that error.
 func (h attachmentHost) ScanValues(ctx context.Context, visit attachment.ValueVisitor) (end uint64, err error) {
+	return scanLiveValues(ctx, h.Store, func(_, value []byte, writtenAt time.Time) { visit(value, writtenAt) })
+}
+
+// describeReferringKeys names the keys of which a live version refers to one of refs, which may be a conflict.
+func describeReferringKeys(ctx context.Context, source *store.Store, refs []files.Ref) string {
+	const maxNamedKeys = 20
+	isListed := make(map[files.Ref]bool, len(refs))
+	for _, ref := range refs {
+		isListed[ref] = true
+	}
+	var keys []string
+	var lastKey string
+	var keyCount int
+	// The keys of the readable values are of use even if the scan fails.
+	_, _ = scanLiveValues(ctx, source, func(key, value []byte, _ time.Time) {
+		for ref := range attachment.FindReferences(value) {
+			if isListed[ref] && lastKey != string(key) {
+				if lastKey, keyCount = string(key), keyCount+1; keyCount <= maxNamedKeys {
+					keys = append(keys, lastKey)
+				}
+			}
+		}
+	})
+	if keyCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". If no device or backup has such a file, remove its reference from the values and conflicts of these keys (%d of %d): %.200q", len(keys), keyCount, keys)
+}
+
+func scanLiveValues(ctx context.Context, source *store.Store, visit func(key, value []byte, writtenAt time.Time)) (end uint64, err error) {
 	// Each page has a view of its own, so that the scan keeps no memtable and no log file for long.
 	const pageKeyCount = 16 << 10
-	end = h.Store.View().End
+	end = source.View().End
 	var readError error
 	for startAfter := []byte{}; startAfter != nil && err == nil; {
 		var scanner *store.Scanner
-		if scanner, err = h.Store.NewScanner(nil, startAfter); err != nil {
+		if scanner, err = source.NewScanner(nil, startAfter); err != nil {
 			break
 		}
 		for count := 0; count < pageKeyCount && err == nil; count++ {
@@ -102,7 +134,7 @@ func (h attachmentHost) ScanValues(ctx context.Context, visit attachment.ValueVi
 					continue
 				}
 				if content, err := scanner.ReadContent(entry); err == nil {
-					visit(content.Value, time.UnixMilli(int64(entry.Version.Time)))
+					visit(key, content.Value, time.UnixMilli(int64(entry.Version.Time)))
 				} else {
 					readError = err
 				}

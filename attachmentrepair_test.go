@@ -125,3 +125,20 @@ func TestBackupWaitsForTheAttachmentsOfAConnectedRelay(t *testing.T) {
 		t.Error("the backup lacks the attachment")
 	}
 }
+
+func TestBackupNamesTheKeysOfALostAttachment(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay, lost := fleet.openReady("relay", identity.RoleRelay), makePhoto(1, 200_000)
+	putPhoto(t, relay, "intact", makePhoto(2, 200_000))
+	putPhoto(t, relay, "photos/1", lost)
+	putValue(t, relay, "orders/1", `{"photo":"dagkv-attachment:`+files.ComputeRef(lost).String()+`"}`)
+	expectVerifyProblem(t, relay, "")
+	requireNoError(t, os.Remove(fleet.findPhoto("relay", lost)))
+	const expected = `(2 of 2): ["orders/1" "photos/1"]`
+	if err := relay.Backup(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrDamaged) || !strings.HasSuffix(err.Error(), expected) {
+		t.Fatalf("Backup = %v, expected ErrDamaged with the keys %s", err, expected)
+	}
+	applyOperations(t, relay, dagkv.Operation{Key: "photos/1", Delete: true})
+	putValue(t, relay, "orders/1", "{}")
+	takeBackup(t, relay)
+}

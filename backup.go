@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/attachment"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -32,8 +33,13 @@ import (
 //
 // It has the statements, and on the Node that Open has returned all datasets, each consistent by itself. On another Node it has
 // that dataset, under its name. It fails with ErrNotReady while one of those datasets is joining or recovering.
-// The backup of all datasets omits one without a block that ForceReady has given up, and logs a warning.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
+	return n.BackupWithout(ctx, output)
+}
+
+// BackupWithout is Backup, but omits each dataset of omittedNames that has no block and that ForceReady has given up.
+// It includes the other datasets of omittedNames, or fails, as Backup does.
+func (n *Node) BackupWithout(ctx context.Context, output io.Writer, omittedNames ...string) error {
 	nodes, err := n.listCoveredNodes()
 	if err != nil {
 		return err
@@ -49,7 +55,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 			}
 		}
 	}()
-	included := slices.DeleteFunc(slices.Clone(nodes), (*Node).isOmittedFromBackups)
+	included := slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return node.isGivenUp() && slices.Contains(omittedNames, node.name) })
 	if len(included) == 0 {
 		included = nodes
 	}
@@ -59,6 +65,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 			continue
 		}
 		switch backup, err := node.startBackup(ctx); {
+		case err != nil && len(nodes) > 1 && node.isGivenUp():
+			return fmt.Errorf("dataset %q: %w; force-ready has given it up, so omit=%[1]s, or BackupWithout in Go, gives a backup of the others", node.name, err)
 		case err != nil && len(nodes) > 1:
 			return fmt.Errorf("dataset %q: %w", node.name, err)
 		case err != nil:
@@ -76,7 +84,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	return first.WriteArchive(cancellableWriter{ctx, n.gate.Closing, output}, others...)
 }
 
-func (n *Node) isOmittedFromBackups() bool {
+func (n *Node) isGivenUp() bool {
 	run := n.gate.GetRun()
 	return n.givenUpRun.Load() == run && run.Store.View().End == 0
 }
@@ -128,7 +136,9 @@ func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error
 		if err = n.gate.Attachments.LinkCheckedFiles(ctx, layout.Directory{FS: fileutil.Disk, Path: backup.GetLinkDirectory()}); err == nil {
 			err = backup.ListLinks() // An erasure of the dataset removes the links, but waits for this call.
 		}
-		if errors.Is(err, files.ErrDamaged) {
+		if damage, isKnown := errors.AsType[*attachment.DamageError](err); isKnown {
+			err = fmt.Errorf("%w: %w%s", ErrDamaged, err, describeReferringKeys(ctx, n.gate.Store, damage.Refs))
+		} else if errors.Is(err, files.ErrDamaged) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		} else if errors.Is(err, files.ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", ErrUnavailable, err)

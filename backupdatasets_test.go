@@ -53,18 +53,23 @@ func TestBackupOmitsOnlyADatasetThatIsGivenUp(t *testing.T) {
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	north := fleet.createDataset("north", relay)
 	putValue(t, north, "orders/1", "open")
+	archive := bytes.NewBuffer(takeBackup(t, north))
+	// The second round restores the backup of all datasets.
 	for range 2 {
-		archive := takeBackup(t, north)
 		requireNoError(t, relay.Close())
-		fleet.replaceWithBackup("relay", archive)
+		fleet.replaceWithBackup("relay", archive.Bytes())
 		relay = fleet.openForced("relay", identity.RoleRelay)
 		waitForKey(t, waitForDataset(t, relay, "north"), "orders/1")
 		requireErrorIs(t, relay.ForceReady(), dagkv.ErrNotReady)
-		requireErrorIs(t, relay.Backup(t.Context(), io.Discard), dagkv.ErrNotReady)
+		requireErrorIs(t, relay.BackupWithout(t.Context(), io.Discard, dagkv.DefaultDataset), dagkv.ErrNotReady)
 		if err := relay.ForceDatasetsReady(dagkv.DefaultDataset); !errors.Is(err, dagkv.ErrNotReady) || !strings.Contains(err.Error(), "backups omit it") {
 			t.Fatalf("ForceDatasetsReady = %v, expected ErrNotReady with its effect on backups", err)
 		}
-		north = relay // The second round restores the backup of all datasets.
+		if err := relay.Backup(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrNotReady) || !strings.Contains(err.Error(), "omit=default") {
+			t.Fatalf("Backup = %v, expected ErrNotReady with the parameter that omits the dataset", err)
+		}
+		archive.Reset()
+		requireNoError(t, relay.BackupWithout(t.Context(), archive, dagkv.DefaultDataset, "north"))
 	}
 }
 

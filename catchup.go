@@ -18,8 +18,12 @@ import (
 	"github.com/norvane/dagkv/internal/statement"
 )
 
+// grantArrivalDelay is how long a device without a dataset stays connected to a relay before it takes its grant for the latest one.
+const grantArrivalDelay = 2 * time.Second
+
 // WaitUntilCurrent returns once the device can be wiped. On the Node that Open has returned, it is WaitUntilDatasetCurrent for each dataset
-// that the device holds or is granted, and does not return while there is none. On another Node it covers only the dataset of that one.
+// that the device holds or is granted. A device that has left all its datasets needs only a relay's connection, over which a new grant
+// would arrive, and one that has never had any waits for a grant. On another Node it covers only the dataset of that one.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	if n != n.root {
 		return n.WaitUntilDatasetCurrent(ctx)
@@ -38,6 +42,12 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if len(nodes) == 0 {
+			if isUnchanged, err := n.waitForLatestGrant(ctx, changed); isUnchanged || err != nil {
+				return err
+			}
+			continue
+		}
 		if err := n.waitForDatasets(ctx, nodes); errors.Is(err, ErrUnknownDataset) {
 			// A dataset that the device has left has passed the same check. The list changes after its calls have ended.
 			_ = instance.WaitForEvent(ctx, n.gate.Closing, changed) // The next round returns that error.
@@ -55,8 +65,30 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	}
 }
 
+// waitForLatestGrant returns true once a relay has been connected for grantArrivalDelay, and false once changed is closed or a dataset is granted.
+func (n *Node) waitForLatestGrant(ctx context.Context, changed <-chan struct{}) (isUnchanged bool, err error) {
+	ticker := time.NewTicker(grantArrivalDelay / 10)
+	defer ticker.Stop()
+	for offlineAt := time.Now(); time.Since(offlineAt) < grantArrivalDelay; {
+		select {
+		case <-changed:
+			return false, nil
+		case <-n.gate.Closing.Done():
+			return false, context.Cause(n.gate.Closing)
+		case <-ctx.Done():
+			return false, &api.NotCurrentError{Reason: "this device has left its datasets, and no relay has confirmed that it is granted no other", Cause: ctx.Err()}
+		case <-ticker.C:
+		}
+		if !n.overlay.HasStatementRelay() {
+			offlineAt = time.Now()
+		}
+	}
+	names, _, err := n.listAwaitedDatasets()
+	return err == nil && len(names) == 0, nil
+}
+
 // listAwaitedDatasets returns the datasets that the device holds, sorted by name. Its error is an
-// *api.NotCurrentError without a Cause if there is none, or a granted one is not open yet.
+// *api.NotCurrentError without a Cause if there is none and the device has left none, or a granted one is not open yet.
 func (n *Node) listAwaitedDatasets() (names []string, nodes []*Node, err error) {
 	set := &n.statements.Set
 	names = set.ListDatasets(n.describeSelf())
@@ -83,7 +115,7 @@ func (n *Node) listAwaitedDatasets() (names []string, nodes []*Node, err error) 
 		}
 		nodes = append(nodes, node)
 	}
-	if len(nodes) == 0 {
+	if len(nodes) == 0 && set.Get(statement.DepartureKey(n.credentials.Name)) == nil {
 		return nil, nil, &api.NotCurrentError{Reason: `this device holds no dataset; see "dagkv fleet grant"`}
 	}
 	return names, nodes, nil
@@ -102,7 +134,8 @@ func (n *Node) waitForDatasets(ctx context.Context, nodes []*Node) error {
 // and two other relays, or the only one, have just confirmed every earlier block and attachment of this node, whoever wrote it.
 // That includes this device's own staged writes, and the intact values of a discarded index. A relay then also has the attachments of the connected relays.
 //
-// Tablets count only if the node knows no other relay. The only relay returns ErrUnavailable for an attachment that none of them has.
+// Tablets count only if the node knows no other relay. The only relay returns ErrUnavailable for an attachment that none of them has,
+// and for a dataset to which no other device has access.
 // While the node is offline, it waits until ctx ends. The error then wraps that of ctx, and says what was lacking.
 func (n *Node) WaitUntilDatasetCurrent(ctx context.Context) error {
 	var check *copyCheck
@@ -137,6 +170,10 @@ func (n *Node) waitForCopies(ctx context.Context, check *copyCheck) error {
 	needsNewTarget := n.GetSyncMode() == SyncMetered
 	for run, isStarted := check.run, false; ; {
 		tick := run.Replica.NextTick()
+		if n.isRelay() && run.Store.View().BlockCount > 0 && n.statements.Set.IsOnlyHolder(n.credentials.Name, n.name) {
+			return fmt.Errorf("%w: no other device has access to this dataset, so a wipe would lose it; "+
+				"add a second relay to it, or restore a backup afterwards. --dataset checks another one", ErrUnavailable)
+		}
 		check.blocks.RecordRelays()
 		if isCarried, status := !run.Store.NeedsCarry(), n.Status(); isCarried && target.isReached(status) {
 			// A drop may have removed blocks of unmerged, which no peer would ever confirm.

@@ -132,3 +132,34 @@ func TestLeavingDownloadsTheDeletionOfADamagedAttachment(t *testing.T) {
 		t.Errorf("the erased dataset is %s with the health %+v, expected one that has left", status.State, status.Health)
 	}
 }
+
+func TestWaitUntilCurrentApprovesADeviceThatHasLeftAllDatasets(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	office := fleet.openReady("office", identity.RoleRelay)
+	retired := fleet.openReady("retired", identity.RoleRelay, office)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, office)
+	fleet.createDataset("north", office)
+	fleet.createDataset(dagkv.DefaultDataset, office)
+	for _, node := range []*dagkv.Node{retired, tablet} {
+		waitForDatasets(t, node, "")
+		requireNoError(t, node.WaitUntilCurrent(newTestContext(t)))
+	}
+
+	// An offline device cannot know of its new grant.
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+	fleet.addGrant(office, "tablet", "north")
+	expectTimeout(t, tablet.WaitUntilCurrent)
+	requireNoError(t, errors.Join(tablet.SetSyncMode(dagkv.SyncFull), tablet.WaitUntilCurrent(newTestContext(t))))
+	if datasets := describeDatasets(tablet); datasets != "north:write" {
+		t.Errorf("datasets = %q, expected north:write", datasets)
+	}
+}
+
+func TestWaitUntilCurrentFailsOnTheOnlyHolderOfADataset(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	fleet.createDataset(dagkv.DefaultDataset, relay)
+	waitForDatasets(t, tablet, "")
+	waitUntil(t, "the check fails", func() bool { return errors.Is(relay.WaitUntilCurrent(newTestContext(t)), dagkv.ErrUnavailable) })
+}

@@ -64,7 +64,7 @@ type Node struct {
 	isUnlisted bool
 	// hasStatus tells the replica, which runs before the network starts, that it may call Status.
 	hasStatus atomic.Bool
-	// givenUpRun is the run in which ForceReady has found no block. Backups of all datasets omit this one while that run has none.
+	// givenUpRun is the run in which ForceReady has found no block. BackupWithout may omit this dataset while that run has none.
 	givenUpRun atomic.Pointer[instance.Run]
 	// hasOverdueMembers is the result of trackReplacedMembers.
 	hasOverdueMembers atomic.Bool

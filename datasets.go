@@ -116,8 +116,18 @@ func (n *Node) WatchDatasets(ctx context.Context) iter.Seq[[]DatasetAccess] {
 
 // CreateDataset writes the first block of the dataset name on this relay, and returns its CID for the descriptor. The relay
 // holds the dataset once it has a descriptor that names it. For an existing dataset the call only returns that CID, also if
-// only other devices store it. It fails with ErrNotReady on an empty relay that has reached no peer.
+// only other devices store it. It fails with ErrNotReady on an empty relay that has reached no peer, and
+// for an unknown name after a change of CA if no relay has reported the earlier datasets.
 func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
+	return n.createDataset(name, false)
+}
+
+// CreateNewDataset is CreateDataset for a name that the caller knows no earlier CA of the fleet to have used.
+func (n *Node) CreateNewDataset(name string) (genesis BlockID, err error) {
+	return n.createDataset(name, true)
+}
+
+func (n *Node) createDataset(name string, isNew bool) (genesis BlockID, err error) {
 	if err := statement.ValidateDatasetName(name); err != nil {
 		return "", fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -136,7 +146,7 @@ func (n *Node) CreateDataset(name string) (genesis BlockID, err error) {
 		}
 		opened, isOpen := replica.(heldNode)
 		if !isOpen {
-			genesis, err = n.findOrCreateGenesis(name)
+			genesis, err = n.findOrCreateGenesis(name, isNew)
 		} else if genesis = opened.Status().Dataset; genesis == "" {
 			err = fmt.Errorf("%w: it has no block of the dataset %q yet", ErrNotReady, name)
 		}

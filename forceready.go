@@ -16,7 +16,7 @@ const forceReadyTimeout = 10 * time.Second
 // ForceReady ends the wait of a joining or recovering node, as Options.ForceReady does at Open, and returns once the node serves
 // data. Reads may then return older values than before. It has no effect on a ready node, and returns ErrNotReady
 // for one without any block, and ErrForbidden on a tablet that has the dataset from a relay's backup and without a grant.
-// A dataset without a block is given up: until it has one or the node restarts, Backup omits it.
+// A dataset without a block is given up: until it has one or the node restarts, BackupWithout may omit it.
 // After ErrStorage, the node becomes ready as soon as its disk accepts that state.
 //
 // On the Node that Open has returned it is ForceDatasetsReady for all datasets that the device holds.
@@ -65,7 +65,7 @@ func (n *Node) forceDatasetReady(mayGiveUp bool) error {
 			err := fmt.Errorf("%w: it has no block to serve, and must first reach a peer", ErrNotReady)
 			if held, _ := n.datasets.List(); mayGiveUp && len(held) > 1 {
 				n.givenUpRun.Store(run)
-				err = fmt.Errorf("%w; until then, or until a restart, backups omit it", err)
+				err = fmt.Errorf("%w; until then, or until a restart, backups omit it if they name it, as \"dagkv backup\" does", err)
 			}
 			return err
 		}

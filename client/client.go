@@ -156,6 +156,18 @@ func WithOverwrite() Option { return withParameter("overwrite", "true") }
 // WithSkipRefused makes Import continue after a line that the state of its key refuses. It then fails at the end, and Error.Skipped has such lines.
 func WithSkipRefused() Option { return withParameter("skip_refused", "true") }
 
+// WithOmittedDatasets makes Backup call dagkv.Node.BackupWithout.
+func WithOmittedDatasets(names ...string) Option {
+	return func(query url.Values) {
+		for _, name := range names {
+			query.Add("omit", name)
+		}
+	}
+}
+
+// WithNewName makes CreateDataset call dagkv.Node.CreateNewDataset.
+func WithNewName() Option { return withParameter("new", "true") }
+
 func withParameter(name, value string) Option {
 	return func(query url.Values) {
 		if value != "" {

@@ -61,12 +61,12 @@ func (c *Client) ListDatasets(ctx context.Context) ([]dagkv.DatasetStatus, error
 }
 
 // CreateDataset is dagkv.Node.CreateDataset.
-func (c *Client) CreateDataset(ctx context.Context, name string) (genesis dagkv.BlockID, err error) {
+func (c *Client) CreateDataset(ctx context.Context, name string, options ...Option) (genesis dagkv.BlockID, err error) {
 	if err := statement.ValidateDatasetName(name); err != nil {
 		return "", fmt.Errorf("%w: %w", dagkv.ErrInvalid, err)
 	}
 	var response protocol.CreateDatasetResponse
-	err = c.exchangeJSON(ctx, call{method: http.MethodPost, path: protocol.DatasetsPath + "/" + name, isOfNode: true}, &response)
+	err = c.exchangeJSON(ctx, call{method: http.MethodPost, path: protocol.DatasetsPath + "/" + name, options: options, isOfNode: true}, &response)
 	return response.Genesis, err
 }
 

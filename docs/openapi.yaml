@@ -729,9 +729,10 @@ paths:
     get:
       operationId: downloadBackup
       summary: Stream a consistent archive of the replica
-      parameters: &downloadParameters
+      parameters:
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
+        - {name: omit, in: query, description: "The datasets to leave out if force-ready has given them up.", schema: {type: array, items: {type: string}}}
       responses:
         "200": {description: The archive., content: {application/x-tar: {schema: {type: string, format: binary}}}}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -747,7 +748,9 @@ paths:
     get:
       operationId: exportHistory
       summary: Stream the merged blocks as a CARv1 file; a replica with incomplete history answers 400
-      parameters: *downloadParameters
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: The file.
@@ -862,6 +865,7 @@ paths:
       summary: Write the first block of a dataset on a relay, which holds it once a descriptor names that block
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: new, in: query, description: "Confirm that no earlier CA of the fleet has used the name.", schema: {type: boolean}}
       responses:
         "200":
           description: The CID of the first block, also of a dataset that existed.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -44,7 +45,7 @@ func newBackupCommand() *cobra.Command {
 			printWarning("the history in this backup lacks %d pruned blocks", prunedCount)
 		}
 		err = saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
-			return session.Backup(ctx, output, buildOptions()...)
+			return session.Backup(ctx, output, append(buildOptions(), client.WithOmittedDatasets(emptyDatasets...))...)
 		})
 		if err == nil && len(emptyDatasets) > 0 {
 			printWarning("this backup omits the datasets %q, of which the node has no block; keep an earlier backup that has them", emptyDatasets)

@@ -33,6 +33,7 @@ With --name default, each device that has no grant for the dataset "default" lea
 	name := command.Flags().String("name", "", "`name` of the dataset: lowercase letters, digits and hyphens")
 	relayTexts := command.Flags().StringArray("relay", nil, "a relay that holds it and its peer address, as `DEVICE=HOST:PORT`; may be repeated")
 	knownGenesis := command.Flags().String("genesis", "", "`CID` of the first block, as the field \"dataset\" in the status of a device that has the data")
+	isNew := command.Flags().Bool("new", false, "confirm that the name is new, if no relay has kept its data through a change of CA")
 	requireFlags(command, "name", "relay")
 	return newNodeCommand(command, func(ctx context.Context, session *session) error {
 		relays, err := parseRelays(*relayTexts)
@@ -53,7 +54,11 @@ With --name default, each device that has no grant for the dataset "default" lea
 				if node.Name != relays[0].Name {
 					return nil, fmt.Errorf("a new dataset starts on its first relay, %q, and --api or --data selects %q", relays[0].Name, node.Name)
 				}
-				genesis, err := session.CreateDataset(ctx, *name)
+				var options []client.Option
+				if *isNew {
+					options = append(options, client.WithNewName())
+				}
+				genesis, err := session.CreateDataset(ctx, *name, options...)
 				if err != nil {
 					return nil, err
 				}

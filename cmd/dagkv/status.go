@@ -78,6 +78,9 @@ func collectStatuses(ctx context.Context, session *session, untilCurrent bool, t
 		return nil, err
 	}
 	datasets, err := listSelectedDatasets(ctx, session)
+	if errors.Is(err, errNoDataset) {
+		return []dagkv.DatasetStatus{{Name: dagkv.DefaultDataset, Status: current}}, nil
+	}
 	for i := range datasets {
 		if datasets[i].Status.Dataset == current.Dataset {
 			datasets[i].Status = current

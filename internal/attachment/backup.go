@@ -17,6 +17,18 @@ import (
 // backupCopyTimeout is how long a relay's backup waits for the files that it can fetch from a connected relay.
 const backupCopyTimeout = time.Minute
 
+// DamageError is the files.ErrDamaged of a backup.
+type DamageError struct {
+	// Refs are the referenced files that are damaged or lost, at least one.
+	Refs []files.Ref
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("%s: the attachment %s is damaged or lost, and not yet repaired; run dagkv verify", files.ErrDamaged, e.Refs[0])
+}
+
+func (e *DamageError) Unwrap() error { return files.ErrDamaged }
+
 // LinkCheckedFiles adds what a backup needs to the subdirectories of links: the pinned files, and on a relay all the others. It hashes each one.
 // An earlier backup may have the last copy of a file. So the error wraps files.ErrDamaged while a referenced one is damaged or lost,
 // and files.ErrUnavailable while a relay lacks what a connected relay has, or what it may have had on an earlier disk.
@@ -61,15 +73,17 @@ func (s *Service) LinkCheckedFiles(ctx context.Context, links layout.Directory) 
 
 // checkRecord fails if a referenced file is damaged or lost, or may be lost.
 func (s *Service) checkRecord() error {
-	var unknown []files.Ref
+	var damaged, unknown []files.Ref
 	for _, file := range s.copyRecord() {
 		if file.State.wasStored() {
-			return fmt.Errorf("%w: the attachment %s is damaged or lost, and not yet repaired; run dagkv verify", files.ErrDamaged, file.Ref)
+			damaged = append(damaged, file.Ref)
 		} else if file.State == StateUnknown {
 			unknown = append(unknown, file.Ref)
 		}
 	}
-	if len(unknown) == 0 {
+	if len(damaged) > 0 {
+		return &DamageError{Refs: damaged}
+	} else if len(unknown) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: this relay lacks %d of the attachments from before it was set up, restored or upgraded, such as %s. "+

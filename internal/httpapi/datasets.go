@@ -91,7 +91,13 @@ func (s *Server) handleDatasetSummary(x *exchange) error {
 }
 
 func (s *Server) handleCreateDataset(x *exchange) error {
-	genesis, err := s.node.CreateDataset(x.parameter)
+	create := s.node.CreateDataset
+	if isNew, err := x.parseBoolean("new"); err != nil {
+		return err
+	} else if isNew {
+		create = s.node.CreateNewDataset
+	}
+	genesis, err := create(x.parameter)
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,12 @@ func newDownloadHandler(contentType string, produce func(*dagkv.Node, context.Co
 	}
 }
 
+func handleBackup(x *exchange) error {
+	return newDownloadHandler(contentTypeTar, func(node *dagkv.Node, ctx context.Context, output io.Writer) error {
+		return node.BackupWithout(ctx, output, x.query["omit"]...)
+	})(x)
+}
+
 func (s *Server) handleImportHistory(x *exchange) error {
 	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
 	if err != nil {

@@ -57,6 +57,9 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 		return err
 	}
 	if x.dataset == dagkv.AllDatasets {
+		if len(s.listDatasets(dagkv.Token{})) == 0 {
+			return x.writeJSON(s.node.Status())
+		}
 		if x.node, err = s.getPrimaryDataset(x.authorization.Token); err != nil {
 			return err
 		}

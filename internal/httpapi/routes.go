@@ -47,7 +47,7 @@ const apiPrefix = "/v1/"
 
 var commonParameters = []string{"after", "timeout", protocol.DatasetParameter, protocol.ViewTokenParameter}
 
-var repeatableParameters = []string{"after", "rank", "add", "replace", "equal"}
+var repeatableParameters = []string{"after", "rank", "add", "replace", "equal", "omit"}
 
 type methods map[string]endpoint
 
@@ -93,14 +93,14 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/status/fleet", ofDataset | acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleetSummary)}}, []string{"name", "condition", "limit", "window"}},
 		{"/v1/fleet", ofDataset | acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleFleet)}}, []string{"stale"}},
 		{"/v1/verify", ofNode, methods{post: {admin, s.withMaintenanceSlot(s.handleVerify)}}, nil},
-		{"/v1/backup", ofNode, methods{get: {admin, download(contentTypeTar, (*dagkv.Node).Backup)}}, nil},
+		{"/v1/backup", ofNode, methods{get: {admin, s.withMaintenanceSlot(handleBackup)}}, []string{"omit"}},
 		{"/v1/history", ofDataset, methods{get: {read, download(contentTypeCAR, (*dagkv.Node).ExportHistory)}, post: {admin, s.handleImportHistory}}, nil},
 		{"/v1/revocations", ofNode, methods{get: {admin, s.handleListRevocations}, post: {admin, s.withControlBody(s.handleAddRevocation)}}, nil},
 		{"/v1/sync-mode", ofNode, methods{get: {monitor, s.handleGetSyncMode}, put: {admin, s.withControlBody(s.handleSetSyncMode)}}, nil},
 		{"/v1/network-changed", ofNode, methods{post: {admin, s.handleNetworkChanged}}, nil},
 		{"/v1/status/datasets", acrossDatasets | onStatusPage, methods{get: {monitor, s.withStreamLease(s.handleDatasetSummary)}}, nil},
 		{protocol.DatasetsPath, acrossDatasets, methods{get: {monitor, s.withStreamLease(s.handleListDatasets)}}, nil},
-		{protocol.DatasetsPath + "/{name}", ofNode, methods{post: {admin, s.handleCreateDataset}}, nil},
+		{protocol.DatasetsPath + "/{name}", ofNode, methods{post: {admin, s.handleCreateDataset}}, []string{"new"}},
 		{"/v1/statements", ofNode, methods{get: {admin, s.handleExportStatements}, post: {admin, s.withBody(maxStatementBytes, s.handleAddStatements)}}, nil},
 		{"/v1/forward", ofDataset, methods{post: {admin, s.handleForward}}, []string{"prefix", "key", "to", "follow"}},
 		{"/v1/tokens", ofNode, methods{get: {admin, s.handleListTokens}, post: {admin, s.withControlBody(s.handleCreateToken)}}, nil},

@@ -162,6 +162,18 @@ func (m *Mesh) SetAwaited(names []string) {
 	}
 }
 
+// HasStatementRelay reports whether a relay is connected from which this node gets its statements.
+func (o *Overlay) HasStatementRelay() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for link := range o.allLinks {
+		if link.statements != nil && link.PeerRole() == identity.RoleRelay {
+			return true
+		}
+	}
+	return false
+}
+
 // electLeader makes the oldest admitted link to the peer name announce statements. It needs Overlay.mutex.
 func (o *Overlay) electLeader(name string) {
 	for _, link := range o.links[name] {

@@ -168,6 +168,14 @@ func (s *Statement) Verify(credentials *identity.Credentials) (err error) {
 	return nil
 }
 
+// IsSignedByRelay reports whether the verified departure or inventory s is that of a relay.
+func (s *Statement) IsSignedByRelay(credentials *identity.Credentials) bool {
+	reader := codec.NewReader(s.Raw)
+	message := slices.Concat([]byte(signatureContext), reader.Bytes())
+	signer, err := credentials.VerifyDeviceSignature(message, reader.Rest())
+	return err == nil && signer.Role == identity.RoleRelay
+}
+
 // EncodePEM returns the text form of statements.
 func EncodePEM(statements ...*Statement) (data []byte) {
 	for _, s := range statements {

@@ -1,6 +1,9 @@
 package statement
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Device is the identity that a certificate proves.
 type Device struct {
@@ -120,4 +123,21 @@ func (s *Set) ListRelevantKeys(name string) []Key {
 		keys = append(keys, DescriptorKey(dataset))
 	}
 	return keys
+}
+
+// IsOnlyHolder reports whether dataset has a descriptor, and the relay name is the only device that may connect for it.
+func (s *Set) IsOnlyHolder(name, dataset string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	descriptor := s.descriptors[dataset]
+	if descriptor == nil {
+		return false
+	}
+	// The rights of a relay include those of a tablet with the same grant.
+	isOtherHolder := func(device string) bool {
+		return device != name && s.getRights(Device{device, true}, dataset).MayConnect()
+	}
+	return !slices.ContainsFunc(descriptor.Relays, func(relay Relay) bool { return relay.Name != name }) &&
+		!slices.ContainsFunc(descriptor.FormerRelays, func(former FormerRelay) bool { return isOtherHolder(former.Name) }) &&
+		!slices.ContainsFunc(s.log, func(listed *Statement) bool { return listed != nil && listed.Key.Kind == KindGrant && isOtherHolder(listed.Key.Name) })
 }

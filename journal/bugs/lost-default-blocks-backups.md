@@ -11,7 +11,7 @@
 
 **Other places.** `force-ready` for all datasets gives up no other one, since its user may mean only those that have blocks. `--force-ready` gives up none.
 
-**Cost.** The decision is in memory, so backups fail again after a restart until it is repeated. A caller of `Backup` or `/v1/backup` sees the warning only in the log.
+**Cost.** The decision is in memory, so backups fail again after a restart until it is repeated. A caller of `Backup` or `/v1/backup` [must name the dataset](backup-omits-given-up-dataset.md).
 A descriptor that names only a relay which never starts removes the dataset for good.
 
 **Tests.** `lost_default_blocks_backups`, `TestBackupOmitsOnlyADatasetThatIsGivenUp`.

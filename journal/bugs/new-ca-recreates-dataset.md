@@ -8,7 +8,7 @@
 
 **Fix.** At its start, a device signs an inventory of the datasets that it stores without a descriptor. That statement spreads among the relays, and `CreateDataset` returns its genesis, or refuses if two differ. A relay that has met no peer refuses too. `--genesis` corrects a descriptor, and the health names it.
 
-**Still open.** If no device with the dataset has connected under the new CA, the command still creates an empty one: the relay then knows as much as for a new name. No data is erased, and `--genesis` repairs it.
+**Other places.** A dataset of which no holder had connected had [a later fix](new-ca-recreates-unreported-dataset.md).
 
 **Cost.** A fourth kind of statement, which release 2bb644c ignores, and so does not pass on. A modified device can claim a name before its dataset is created, until it is revoked.
 

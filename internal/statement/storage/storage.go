@@ -53,6 +53,8 @@ type Config struct {
 type Store struct {
 	// Set may change at any time. Save makes it durable.
 	Set statement.Set
+	// VoidDatasets has the name and genesis of each descriptor of another CA that Open has found. It does not change afterwards.
+	VoidDatasets []statement.Entry
 
 	config Config
 	// mutex is held during a save, and guards the rest.
@@ -122,15 +124,20 @@ func (s *Store) loadShard(shard int) error {
 		}
 		if isOwnFleet {
 			s.Set.Add(saved)
-		} else if describesDefault(saved) {
-			s.Set.CloseDefault()
+		} else {
+			s.recordVoid(saved)
 		}
 	}
 	return nil
 }
 
-func describesDefault(s *statement.Statement) bool {
-	return s.Key == statement.DescriptorKey(statement.DefaultDataset)
+// recordVoid takes a statement of another CA.
+func (s *Store) recordVoid(void *statement.Statement) {
+	if void.Key == statement.DescriptorKey(statement.DefaultDataset) {
+		s.Set.CloseDefault()
+	} else if void.Descriptor != nil {
+		s.VoidDatasets = append(s.VoidDatasets, statement.Entry{Dataset: void.Descriptor.Name, Genesis: void.Descriptor.Genesis})
+	}
 }
 
 func (s *Store) loadBackup() error {
@@ -153,8 +160,8 @@ func (s *Store) loadBackup() error {
 	}
 	if err := s.Add(statements); err != nil {
 		s.config.Logger.Warn("ignoring restored statements", "file", path, "error", err)
-		if slices.ContainsFunc(statements, describesDefault) {
-			s.Set.CloseDefault() // The file stays, so each start does this.
+		for _, void := range statements {
+			s.recordVoid(void) // The file stays, so each start does this.
 		}
 	} else if s.Save() == nil {
 		_ = s.config.FS.Remove(path) // The next start would read it again.
