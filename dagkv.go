@@ -140,6 +140,12 @@ func Open(options Options) (*Node, error) {
 	if options.ForceReady {
 		options.Logger.Warn("force-ready is set, so a restored or wiped directory serves old data; omit it at the next start")
 	}
+	switch isRepaired, err := identity.SyncCredentialsCopy(options.CredentialsFile); {
+	case isRepaired:
+		options.Logger.Warn("the credentials file is damaged, and its copy replaces it", "file", options.CredentialsFile, "error", err)
+	case err != nil:
+		options.Logger.Info("the credentials file has no second copy", "error", err)
+	}
 	h := newHost(options, credentials)
 	if err := h.resumeErasure(); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/revocation"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -73,7 +74,7 @@ func checkNewDirectory(directory, credentialsFile string) error {
 	}
 	names, err := listForeignEntries(directory)
 	for _, name := range names {
-		if !strings.HasPrefix(name, ".") && !slices.Contains([]string{"lost+found", store.LockFileName, store.FormatFileName + ".tmp", filepath.Base(credentialsFile)}, name) {
+		if !strings.HasPrefix(name, ".") && !slices.Contains([]string{"lost+found", store.LockFileName, store.FormatFileName + ".tmp", filepath.Base(credentialsFile), filepath.Base(credentialsFile) + identity.CopySuffix}, name) {
 			return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, filepath.Join(directory, name))
 		}
 	}

@@ -31,6 +31,7 @@ func (h heldNode) SetMode(mode dataset.Mode) {
 	h.isUnlisted = mode.IsUnlisted
 	mesh := h.overlay.AddMesh(overlay.MeshConfig{
 		Dataset: h.name, StateDirectory: h.directories.network, IsUnlisted: mode.IsUnlisted, Serve: h.serveLink, RecordUngranted: h.recordUngrantedTablet,
+		HasEarlierRun: h.gate.GetRun().Store.View().End > 0,
 	})
 	h.mesh.Store(mesh)
 	if h.name == DefaultDataset {

@@ -60,7 +60,7 @@ Each cut costs 0.31 s, which is the three round trips of TCP, TLS and the reques
 
 Rounds of dials were 15 to 20 s apart, which with those 42.5 s breaks the promise. The limit now falls to 10 s between 48 and 60 minutes offline, as the backlog grows.
 From then on an offline tablet dials twice as often: 60 to 80 times in ten minutes. A limit of 10 s for every outage would have cost that in the short ones too, whose backlog leaves enough time.
-A tablet counts its time offline from its start, so one that restarts during the outage waits up to 20 s again.
+A tablet that restarts during the outage [uses 10 s at once](bugs/restart-forgets-time-offline.md).
 
 ## Repeated layers are no waste
 

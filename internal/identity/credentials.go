@@ -29,11 +29,13 @@ type Credentials struct {
 }
 
 // LoadCredentials reads the file that Fleet.Enroll produced. It does not check
-// the expiry time, so that a device opens offline whatever its clock reads.
+// the expiry time, so that a device opens offline whatever its clock reads. If the file is damaged, it reads the copy of SyncCredentialsCopy.
 func LoadCredentials(path string) (*Credentials, error) {
 	credentials, err := readCredentials(path)
 	if err != nil {
-		return nil, fmt.Errorf("load credentials file %s: %w", path, err)
+		if credentials, _ = recoverFromCopy(path); credentials == nil {
+			return nil, fmt.Errorf("load credentials file %s: %w", path, err)
+		}
 	}
 	return credentials, nil
 }
@@ -78,6 +80,10 @@ func parseCredentials(key ed25519.PrivateKey, data []byte) (*Credentials, error)
 	self, err := verifyChain(credentials.authority, certificates[:last])
 	if err != nil {
 		return nil, err
+	}
+	// FleetID covers every byte of the CA, so damage would otherwise count as a change of CA.
+	if err := credentials.authority.CheckSignatureFrom(credentials.authority); err != nil {
+		return nil, fmt.Errorf("the CA certificate is damaged: %w", err)
 	}
 	credentials.Name, credentials.Role = self.Name, self.Role
 	credentials.self.Store(self)

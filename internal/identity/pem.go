@@ -75,14 +75,19 @@ func readKeyFile(path string) (ed25519.PrivateKey, []*x509.Certificate, error) {
 	return key, certificates, err
 }
 
-// readPrivateKey returns the key in the file at path, and the file's content.
-func readPrivateKey(path string) (ed25519.PrivateKey, []byte, error) {
+// readBoundedFile returns at most one byte more than maxKeyFileBytes.
+func readBoundedFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	data, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes+1))
+	return io.ReadAll(io.LimitReader(file, maxKeyFileBytes+1))
+}
+
+// readPrivateKey returns the key in the file at path, and the file's content.
+func readPrivateKey(path string) (ed25519.PrivateKey, []byte, error) {
+	data, err := readBoundedFile(path)
 	if err != nil {
 		return nil, nil, err
 	}

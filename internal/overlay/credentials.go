@@ -204,7 +204,10 @@ func (o *Overlay) renewCredentialsFile(renewal []byte) error {
 	if err != nil {
 		return err
 	}
-	return identity.WriteSecret(o.config.CredentialsFile, data)
+	if err = identity.WriteSecret(o.config.CredentialsFile, data); err == nil {
+		_, _ = identity.SyncCredentialsCopy(o.config.CredentialsFile) // The earlier copy stays valid, and the next start tries again.
+	}
+	return err
 }
 
 // loadRenewal applies the later of the two saved renewals, and marks the other copy as unsaved.

@@ -25,6 +25,8 @@ type MeshConfig struct {
 	StateDirectory string
 	// IsUnlisted advertises no address, so that only this node dials.
 	IsUnlisted bool
+	// HasEarlierRun is as in topology.Config.
+	HasEarlierRun bool
 	// Serve runs in its own goroutine for each admitted connection, which
 	// closes when Serve returns. It must keep calling Link.Receive, and return
 	// when ctx ends. Calls for one peer name never overlap.
@@ -94,7 +96,7 @@ func (m *Mesh) startPlanner(addresses []topology.SavedAddress) {
 	config := topology.Config{
 		Name: o.config.Credentials.Name, Role: o.config.Credentials.Role, Seeds: m.seeds, IsStatic: o.config.DisableDiscovery || m.config.Dataset == fleetDataset,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: m.logger,
-		StartDial: m.startDial, Wake: m.requestPlan,
+		StartDial: m.startDial, Wake: m.requestPlan, HasEarlierRun: m.config.HasEarlierRun,
 	}
 	if (o.listenAddress != "" || o.webSocketAddress != "") && !m.config.IsUnlisted {
 		config.AdvertiseAddress = cmp.Or(o.config.AdvertiseAddress, o.listenAddress)

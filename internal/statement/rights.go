@@ -139,5 +139,7 @@ func (s *Set) IsOnlyHolder(name, dataset string) bool {
 	}
 	return !slices.ContainsFunc(descriptor.Relays, func(relay Relay) bool { return relay.Name != name }) &&
 		!slices.ContainsFunc(descriptor.FormerRelays, func(former FormerRelay) bool { return isOtherHolder(former.Name) }) &&
-		!slices.ContainsFunc(s.log, func(listed *Statement) bool { return listed != nil && listed.Key.Kind == KindGrant && isOtherHolder(listed.Key.Name) })
+		!slices.ContainsFunc(s.log, func(listed *Statement) bool {
+			return listed != nil && listed.Key.Kind == KindGrant && isOtherHolder(listed.Key.Name)
+		})
 }

@@ -31,7 +31,7 @@ func (p *Planner) updateOfflineSchedule(now time.Time) {
 	if offlineDuration < offlineBackoffDelay {
 		p.offline = offlineSchedule{}
 	} else if p.isDue(p.offline.nextRoundTime, now) {
-		spareTime := max(backoff.ConvergenceTime-offlineDuration/backlogTimeDivisor, longOfflineInterval)
+		spareTime := max(backoff.ConvergenceTime-now.Sub(p.absenceStartTime)/backlogTimeDivisor, longOfflineInterval)
 		interval := min(offlineDuration/offlineIntervalDivisor, MaxOfflineInterval, spareTime)
 		p.offline = offlineSchedule{now, now.Add(maxRedialDelay / 2), now.Add(interval/2 + p.addJitter(interval/2))}
 	}

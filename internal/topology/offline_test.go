@@ -21,3 +21,19 @@ func TestOfflineTabletLeavesTimeForTheBacklogOfAnHour(t *testing.T) {
 		}
 	}
 }
+
+func TestTabletThatRestartsOfflineLeavesTimeForAnyBacklog(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(50 * time.Minute)
+	config := tablet.config
+	config.HasEarlierRun = true
+	tablet.Planner, tablet.running, tablet.dialTimes = New(network.now, config), nil, nil
+	tablet.Start(network.now)
+	network.runFor(20 * time.Minute)
+	for index, dialTime := range tablet.dialTimes[1:] {
+		if delay := dialTime.Sub(tablet.dialTimes[index]); delay > 10*time.Second+stepInterval {
+			t.Fatalf("two dials are %v apart, expected at most 10 s", delay)
+		}
+	}
+}

@@ -31,8 +31,10 @@ type Config struct {
 	AdvertiseAddress string
 	// IsStatic keeps a link to every seed and dials nothing else.
 	IsStatic bool
-	Random   *rand.Rand
-	Logger   *slog.Logger
+	// HasEarlierRun says that the node may have been offline for any time before its start.
+	HasEarlierRun bool
+	Random        *rand.Rand
+	Logger        *slog.Logger
 	// StartDial starts a dial, and returns a function that cancels it. The driver calls StartHandshake once
 	// TCP has connected, and ends each dial, also a cancelled one, with FailDial or AddOutbound.
 	StartDial func(*Dial) (cancel func())
@@ -62,6 +64,8 @@ type Planner struct {
 	// lastLinkTime and lastRelayTime are when the node last had any link and a
 	// relay link. The start and a network change count as both.
 	lastLinkTime, lastRelayTime time.Time
+	// absenceStartTime is when the node last had a link to a relay. Reconnect keeps it, and with Config.HasEarlierRun it starts as zero.
+	absenceStartTime time.Time
 	// wakeTime is when Plan runs next, unless an event comes first.
 	wakeTime time.Time
 
@@ -79,6 +83,9 @@ func New(now time.Time, config Config) *Planner {
 		incarnation: config.Random.Uint32(), linksByName: map[string]*Link{}, book: newAddressBook(config.Seeds),
 		lastLinkTime: now, lastRelayTime: now, failures: failureLog{inbound: map[string]Failure{}},
 		relays: relaySchedule{lossExpiryTimes: map[string]time.Time{}},
+	}
+	if !config.HasEarlierRun {
+		p.absenceStartTime = now
 	}
 	p.peers = peerSchedule{nextRandomEdgeTime: now.Add(p.addJitter(mixingInterval)), leafTimes: map[string]time.Time{}}
 	return p
@@ -134,7 +141,7 @@ func (p *Planner) Plan(now time.Time) time.Time {
 	}
 	links := p.listOpenLinks()
 	if len(links.relays) > 0 {
-		p.lastRelayTime = now
+		p.lastRelayTime, p.absenceStartTime = now, now
 		p.book.removeExpired(now)
 	}
 	p.reportIsolation(len(links.relays)+len(links.tablets) > 0, now)

@@ -6,6 +6,6 @@
 
 **Fix.** It falls back to the enrolment in that file, which the CA must have signed. The start then applies the other copy of the renewal, and rewrites the file.
 
-**Cost and limits.** If both copies are damaged, the enrolment's expiry time applies. Damage to the key, the enrolment or the CA still prevents a start.
+**Cost and limits.** If both copies are damaged, the enrolment's expiry time applies. Damage to the key, the enrolment or the CA had [a later fix](damaged-credentials-prevent-start.md).
 
 **Test.** `TestCredentialsLoadWithADamagedRenewal`.

@@ -1,0 +1,59 @@
+package identity
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+)
+
+func TestCredentialsLoadFromTheirCopyOnlyAfterDamage(t *testing.T) {
+	fleet, path := createFleet(t), filepath.Join(t.TempDir(), "tablet.pem")
+	data, err := enrollDevice(t, fleet, "tablet", RoleTablet).Encode()
+	requireNoError(t, err)
+	requireNoError(t, WriteSecret(path, data))
+	_, err = SyncCredentialsCopy(path)
+	requireNoError(t, err)
+
+	damagedFiles := [][]byte{make([]byte, len(data)), append(make([]byte, 512), data[512:]...), data[:len(data)/2]}
+	for offset := range data {
+		if offset%7 != 0 && data[offset] != '\n' {
+			continue
+		}
+		damagedFiles = append(damagedFiles, bytes.Clone(data))
+		damagedFiles[len(damagedFiles)-1][offset] ^= 1 << (offset % 8)
+	}
+	for index, damaged := range damagedFiles {
+		requireNoError(t, os.WriteFile(path, damaged, 0o600))
+		loaded, err := LoadCredentials(path)
+		if err != nil {
+			t.Fatalf("with damage %d, LoadCredentials = %v", index, err)
+		}
+		if encoded, _ := loaded.Encode(); !bytes.Equal(encoded, data) {
+			t.Fatalf("with damage %d, LoadCredentials returns other credentials", index)
+		}
+	}
+
+	replacement, err := enrollDevice(t, fleet, "second", RoleTablet).Encode()
+	requireNoError(t, err)
+	for name, faulty := range map[string][]byte{"empty": nil, "truncated": replacement[:300], "joined lines": bytes.ReplaceAll(replacement, []byte("\n"), []byte(" "))} {
+		requireNoError(t, os.WriteFile(path, faulty, 0o600))
+		if _, err := LoadCredentials(path); err == nil {
+			t.Errorf("the copy is loaded in place of a replacement that is %s", name)
+		}
+	}
+	requireNoError(t, os.Remove(path))
+	if _, err := LoadCredentials(path); err == nil {
+		t.Error("the copy is loaded in place of a deleted file")
+	}
+}
+
+func TestKnownFaultCredentialsWithoutACopyDoNotSurviveDamage(t *testing.T) {
+	data, err := enrollDevice(t, createFleet(t), "relay", RoleRelay).Encode()
+	requireNoError(t, err)
+	data[len(data)/2] ^= 1
+	_, err = loadBytes(t, data)
+	knownfault.ExpectFailure(t, err == nil, "a flipped bit makes a credentials file invalid unless a node has written its copy")
+}
