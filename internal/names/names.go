@@ -64,6 +64,18 @@ type Set struct {
 // IsEmpty reports whether s describes no version.
 func (s *Set) IsEmpty() bool { return len(s.Names)+len(s.Groups) == 0 && s.Floor == Name{} }
 
+// GetLastTime returns the greatest time that a version of s may have.
+func (s *Set) GetLastTime() uint64 {
+	lastTime := s.Floor.Time
+	if len(s.Names) > 0 {
+		lastTime = max(lastTime, s.Names[len(s.Names)-1].Time)
+	}
+	if len(s.Groups) > 0 {
+		lastTime = max(lastTime, s.Groups[len(s.Groups)-1].GetFloor().Time)
+	}
+	return lastTime
+}
+
 // Contains reports whether s has name in full.
 func (s *Set) Contains(name Name) bool {
 	_, found := slices.BinarySearchFunc(s.Names, name, Name.Compare)

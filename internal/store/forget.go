@@ -27,6 +27,8 @@ func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) 
 	markers, writer := s.index.NewRun("forgotten-markers"), state.NameWriter{Run: s.index.NewRun("forgotten-names")}
 	defer markers.Discard()
 	defer writer.Run.Discard()
+	purged := s.layers.NewPurgedKeyWriter(s.index.NewRun("forgotten-keys"), 0)
+	defer purged.Discard()
 	reader.scanner.IncludeMarkers(0)
 	changeCount, namedKey := 0, reader.names.FindKeyAfter(startAfter)
 	maxChangeCount := math.MaxInt
@@ -50,7 +52,7 @@ func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) 
 		if bytes.Equal(namedKey, lastKey) {
 			// Names are small beside a whole history, and decide for the peers that have forgotten them.
 			if len(kept) == 0 || reader.view.GetPrunedEnd() > 0 {
-				changeCount += writer.Forget(reader.names, namedKey, kept)
+				changeCount += writer.Forget(reader.names, namedKey, kept, purged)
 			}
 			namedKey = reader.names.FindKeyAfter(namedKey)
 		}
@@ -68,7 +70,7 @@ func (s *Store) ForgetSuperseded(startAfter []byte) (lastKey []byte, err error) 
 	if err := errors.Join(s.Checkpoint(), s.syncIndex()); err != nil {
 		return nil, err
 	}
-	return lastKey, writer.Run.Commit(markers)
+	return lastKey, writer.Run.Commit(markers, purged.Flush())
 }
 
 // RemoveNamedVersions removes the live versions in StateDigest.Named. No log position records that, so it counts as a correction.

@@ -87,7 +87,11 @@ func (in *Installation) addLayerKey(key []byte, versions []layerfile.Version) er
 		if err := in.Add(theirs); err != nil {
 			return err
 		}
-		if isMissing && len(m.added)+len(m.revived) > previousCount {
+		isAdded := len(m.added)+len(m.revived) > previousCount
+		if !isAdded && m.local.purges.MayHaveSuperseded(version.Version) && !m.hasLocalEntry(version.Version) {
+			m.purged.Add(key, version.Version.Time)
+		}
+		if isMissing && isAdded {
 			layers.missing = append(layers.missing, KeyVersion{Key: bytes.Clone(key), Version: version.Version})
 		}
 	}

@@ -287,7 +287,7 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 	// The carrier of a block names only its direct predecessors, which the store may never have had.
 	var superseded []block.Version
 	for _, entry := range slices.Backward(live) {
-		if entry.Version.Time < version.Version.Time && version.HasSuperseded(entry.Version) {
+		if entry.Version.Time < version.Version.Time && version.HasSuperseded(entry) {
 			superseded = append(superseded, entry.Version)
 		}
 	}

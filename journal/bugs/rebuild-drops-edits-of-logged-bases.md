@@ -8,7 +8,7 @@
 
 **Fix.** A retired store with layer files keeps its log until its index is safe, and the carry reads a base from it by position. It first asks the successor for the version itself, so a usual rebuild reads no pack for that.
 
-**Other places.** The first test compared the whole state, and found something else: a carrier supersedes only the versions of which the retired index has full names. One that a layer has superseded by a short name stays as a false conflict. That is still open.
+**Other places.** The first test compared the whole state, and found something else: a carrier supersedes only the versions of which the retired index has full names. One that a layer has superseded by a short name stays as a false conflict. That has [its own fix](carry-ignores-short-names.md).
 
 **Cost.** The retired log takes its space until the carry, or until peers have confirmed the store. The carry caches up to 16 MiB of packs.
 

@@ -50,6 +50,7 @@ const (
 	SkippedVersion  = "of"                  // + the same: a false count has skipped it, and a peer has proved it superseded
 	CarriedOrigins  = "oc"                  // the dots of originals that may merge after their carriers
 	CarriedBlock    = "od"                  // + hash prefix of an original: a carrier of it is merged
+	PurgedKeys      = "og"                  // + number of a layer file + ID + row: keys that the files up to that one may have, and that a purge has emptied
 	Location        = 'p'                   // + last position of a pack: location
 	Layers          = 'q'                   // the adopted layer files; + model ID + offset: a part of a model
 	State           = index.VersionedPrefix // + key + version: Entry

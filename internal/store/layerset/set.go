@@ -263,6 +263,9 @@ func (s *Set) Drop(indexDB *index.DB, numbers []uint64) error {
 	next, previous := s.getState()
 	commit := func(files []*file) error {
 		run := indexDB.NewRun("layer-table")
+		if len(files) < len(previous) {
+			removePurgedKeys(run, next.lastNumber, files)
+		}
 		putTable(run.Put, next, previous, files)
 		if err := run.Commit(); err != nil {
 			return err

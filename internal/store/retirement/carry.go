@@ -196,7 +196,7 @@ func (r *retiredStore) carryVersions(ctx context.Context) (carriedCount int, ski
 	}
 	addVersion := func(version state.IntactVersion) bool {
 		// A superseded value that awaits its collection can outlast every other trace of a purged key.
-		if version.HasLostEntry && version.Version.Time < purgeTimeLimit {
+		if version.HasLostEntry && !version.IsUnpurged && version.Version.Time < purgeTimeLimit {
 			return true
 		}
 		version.Author, version.Value, version.Names.Names = bytes.Clone(version.Author), bytes.Clone(version.Value), slices.Clone(version.Names.Names)

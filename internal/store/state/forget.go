@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layerset"
 )
 
 // FindKeyAfter returns the first key after key that has a name or a floor in the index, or nil.
@@ -24,11 +25,14 @@ func (r *NameReader) FindKeyAfter(key []byte) []byte {
 }
 
 // Forget removes the names and groups of key that ReadNewest omits, and raises its floor to cover them. It keeps the names
-// of entries, which the key has in the view of names. Without any entry it removes the floor too. It returns the number of changes.
-func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry) (changeCount int) {
+// of entries, which the key has in the view of names. Without any entry it removes the floor too, and adds key to purged. It returns the number of changes.
+func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry, purged *layerset.PurgedKeyWriter) (changeCount int) {
 	newest := names.ReadNewest(key)
 	if len(entries) > 0 && newest.Floor == (Name{}) {
 		return 0
+	}
+	if len(entries) == 0 {
+		purged.Add(key, newest.GetLastTime())
 	}
 	// The new floor is at least every stored one, so this order is that of the index.
 	isValid := names.seekForward(names.prefix)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -80,16 +81,39 @@ type IntactVersion struct {
 	Names NameSet
 	// HasLostEntry says that damage has destroyed all of Entry but Version.
 	HasLostEntry bool
+	// IsUnpurged says that no purge explains that absence.
+	IsUnpurged bool
 	// LacksContent says that the index has no value for Entry, as for one in the log. Only Names can be carried then.
 	LacksContent bool
 	// unnamed has the ascending hashes of PutUnnamedVersions.
 	unnamed []uint64
+	// context is the index's, and earlier the versions of Key that have entries, up to this one. Both are nil with HasLostEntry.
+	context []causal.Entry
+	earlier []block.Version
 }
 
-// HasSuperseded reports whether the index of v has superseded another version of its key.
-func (v *IntactVersion) HasSuperseded(version block.Version) bool {
-	_, isUnnamed := slices.BinarySearch(v.unnamed, HashVersion(v.Key, version))
-	return isUnnamed || v.Names.Contains(MakeName(version))
+// HasSuperseded reports whether the index of v has superseded an earlier version of its key. As in any merge, a short name needs a count of its dot.
+func (v *IntactVersion) HasSuperseded(entry Entry) bool {
+	if _, isUnnamed := slices.BinarySearch(v.unnamed, HashVersion(v.Key, entry.Version)); isUnnamed || v.Names.Contains(MakeName(entry.Version)) {
+		return true
+	}
+	dot := cmp.Or(entry.Origin, entry.Dot)
+	index, hasWriter := slices.BinarySearchFunc(v.context, causal.Entry{Writer: dot.Writer}, compareWriters)
+	return hasWriter && v.context[index].Covers(dot) && v.Names.MatchesShort(MakeName(entry.Version)) && !slices.Contains(v.earlier, entry.Version)
+}
+
+// readIntactContext returns the greatest intact counts, in ascending order of writers.
+// It returns none for several indexes, since the names of one prove nothing with the counts of another.
+func readIntactContext(fileSystem vfs.FS, directories []string) (context []causal.Entry, err error) {
+	entries := index.NewIntactIterator(fileSystem, directories, []byte(causal.Merged))
+	for len(directories) == 1 && entries.Next() {
+		counted := causal.Entry{Writer: causal.ParseWriter(entries.Key)}
+		for _, value := range entries.AllValues {
+			counted.Count = max(counted.Count, causal.DecodeEntry(counted.Writer, value).Count)
+		}
+		context = append(context, counted)
+	}
+	return context, entries.Close()
 }
 
 // mayHaveForgottenName reports whether the index may have superseded v, and kept only a floor or a short name for it.
@@ -151,6 +175,10 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 	if err != nil {
 		return skipped, err
 	}
+	context, err := readIntactContext(fileSystem, directories)
+	if err != nil {
+		return skipped, err
+	}
 	set, err := layerset.OpenIntact(source.Layers, directories)
 	if err != nil {
 		return skipped, err
@@ -166,6 +194,7 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 	values := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})
 	names := intactNames{iterator: index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Names})}
 	names.isValid = names.iterator.Next()
+	indexed := indexedVersions{context: context}
 	for hasEntry, hasValue, more := entries.Next(), values.Next(), true; more && (hasEntry || hasValue); {
 		usesEntry := hasEntry && (!hasValue || bytes.Compare(entries.Key[1:], values.Key[1:]) <= 0)
 		usesValue := hasValue && (!usesEntry || bytes.Equal(entries.Key[1:], values.Key[1:]))
@@ -177,6 +206,7 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 			version.Entry, version.Key = DecodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
 		}
 		isSuperseded := usesEntry && entries.IsDeleted || usesValue && values.IsDeleted
+		indexed.describe(&version, entries.IsDeleted)
 		hasContent := usesValue
 		if !usesValue && version.Reference != "" && !isSuperseded {
 			hasContent = layers.readContent(&version)
@@ -205,13 +235,32 @@ func VisitIntactVersions(source IntactSource, visit func(IntactVersion) bool) (s
 	return skipped, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
 }
 
+// indexedVersions collects the versions with entries, of one key after another.
+type indexedVersions struct {
+	context  []causal.Entry
+	key      []byte
+	versions []block.Version
+}
+
+// describe sets the context and the earlier versions of version, unless its entry is lost or isRemoved.
+func (i *indexedVersions) describe(version *IntactVersion, isRemoved bool) {
+	if version.HasLostEntry || isRemoved {
+		return
+	}
+	if !bytes.Equal(version.Key, i.key) {
+		i.key, i.versions = version.Key, nil
+	}
+	i.versions = append(i.versions, version.Version)
+	version.context, version.earlier = i.context, i.versions
+}
+
 // visitOmitted takes a live entry that has no value or is a marker, and returns false if visit does.
 func (s *IntactSource) visitOmitted(version IntactVersion, visit func(IntactVersion) bool) bool {
 	if s.OnOmitted != nil {
 		s.OnOmitted(version.Key, version.Entry)
 	}
 	version.LacksContent = true
-	return version.Purged || len(version.Names.Names)+len(version.unnamed) == 0 || visit(version)
+	return version.Purged || len(version.Names.Names)+len(version.Names.Groups)+len(version.unnamed) == 0 || visit(version)
 }
 
 // intactLayers reads the values that a closed index has left in layer files, in ascending order of keys.

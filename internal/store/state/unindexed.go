@@ -29,6 +29,9 @@ func VisitUnindexedVersions(source IntactSource, hasAllNames bool, visit func(In
 	if s.unnamed, err = readUnnamedVersions(fileSystem, directories); err != nil {
 		return err
 	}
+	if s.purged, err = layerset.ReadPurgedKeys(fileSystem, directories); err != nil {
+		return err
+	}
 	s.files, s.entries = set.NewScan(), index.NewIntactIterator(fileSystem, directories, []byte{keyspace.State})
 	s.layers = intactLayers{source: source, values: index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})}
 	s.names = intactNames{iterator: index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Names})}
@@ -58,6 +61,7 @@ type unindexedScan struct {
 	layers                intactLayers
 	names                 intactNames
 	unnamed               []uint64
+	purged                layerset.PurgedKeys
 }
 
 // selectUnindexed returns, without their contents, those of the versions of key that have no entry, and that the index has not superseded.
@@ -76,7 +80,8 @@ func (s *unindexedScan) selectUnindexed(key []byte, versions []layerfile.Version
 		}
 		entry := Entry{Version: stored.Version, Dot: stored.Dot, Origin: stored.Origin, Deleted: stored.IsDeleted, Operation: InstalledOperation}
 		version := IntactVersion{Entry: entry, Key: bytes.Clone(key), Names: s.names.read(key), HasLostEntry: true, unnamed: s.unnamed}
-		if !version.HasSuperseded(stored.Version) && !version.mayHaveForgottenName() {
+		if !version.HasSuperseded(entry) && !version.mayHaveForgottenName() {
+			version.IsUnpurged = s.hasAllNames && !s.purged.MayContain(key, stored.Version.Time)
 			selected = append(selected, version)
 		}
 	}
