@@ -82,10 +82,11 @@ func (s *Store) mayHaveBlock(hashPrefix uint64) (bool, error) {
 }
 
 // lacksVersion reports whether the store knows every block by its hash, and has merged neither the original of a version of key nor a carrier of it.
-// The carrier of another version of that original proves nothing. Any other store knows that only of a lost version.
+// The carrier of another version of that original proves nothing. It also holds for a lost version, even if its block has been filled since.
 func (s *Store) lacksVersion(key []byte, version block.Version) (bool, error) {
-	if view := s.GetLatestView(); !view.KnowsEveryBlock() {
-		return s.isLostVersion(key, version, &view.Purges.PurgeWitnesses)
+	view := s.GetLatestView()
+	if isLost, err := s.isLostVersion(key, version, &view.Purges.PurgeWitnesses); isLost || err != nil || !view.KnowsEveryBlock() {
+		return isLost, err
 	}
 	_, isCarried, carrierError := s.state.FindCarrier(key, version)
 	repeats, repeatError := s.state.FindRepeatingCarriers(key, version)
@@ -136,15 +137,16 @@ func (in *Installation) trustsRemoteFloor(held Entry, dot block.Dot) bool {
 // A pruned peer gives no answers, so only its lost versions and the hashes of this device's own blocks can refute its count.
 func (in *Installation) isDeniedRemotely(held Entry) bool {
 	ref, ok := MakeVersionRef(held)
-	if !in.KnowsEveryBlock {
-		isDenied, err := in.store.isLostVersion(in.keys.key, held.Version, &in.Purges)
-		if ok && !isDenied && err == nil {
-			isDenied, err = in.isOwnCountRefuted(held.Version, ref.Dot)
-		}
-		in.keys.lookupError = cmp.Or(in.keys.lookupError, err)
-		return isDenied
+	isDenied, err := in.store.isLostVersion(in.keys.key, held.Version, &in.Purges)
+	switch {
+	case !ok || isDenied || err != nil:
+	case in.KnowsEveryBlock:
+		isDenied = held.Position >= in.BaseEnd && !in.hasMergedRemotely(held, ref.Dot)
+	default:
+		isDenied, err = in.isOwnCountRefuted(held.Version, ref.Dot)
 	}
-	return ok && held.Position >= in.BaseEnd && !in.hasMergedRemotely(held, ref.Dot)
+	in.keys.lookupError = cmp.Or(in.keys.lookupError, err)
+	return isDenied
 }
 
 // recordAbsence takes a version that side lacks, and that no rule removes. A count of its dot proves a fork, unless side may have superseded it:

@@ -65,12 +65,9 @@ func (s *Store) makeLayerScrubSetting() Setting {
 
 // AbandonDamagedValues removes those of versions that are live and whose bytes a layer file has lost, and reports the loss. A snapshot can then be served.
 // It keeps a version behind a read error, which may end. It leaves no name, so a verification with a peer that has a version restores it.
-// It keeps all versions of a dataset with purges, since a peer that AddLostVersions does not protect would take their absence for a purge.
+// It fails above MaxAbandonedVersions, since a peer would take the absence of an unrecorded version for a purge.
 // The caller runs it on the goroutine that commits installations.
 func (s *Store) AbandonDamagedValues(versions []KeyVersion) error {
-	if s.View().Purges.Exist() {
-		return nil
-	}
 	lost := slices.DeleteFunc(slices.Clone(versions), func(version KeyVersion) bool { return !s.isLayerValueDestroyed(version) })
 	if len(lost) == 0 {
 		return nil
@@ -79,7 +76,10 @@ func (s *Store) AbandonDamagedValues(versions []KeyVersion) error {
 	for i, version := range lost {
 		hashes[i] = hashLostVersion(version.Key, version.Version)
 	}
-	if err := errors.Join(s.recordLoss(Loss{LostCount: 1}), s.AddLostVersions(hashes), s.RequireVerification(), s.Sync()); err != nil {
+	if err := s.addLostVersions(hashes, MaxAbandonedVersions); err != nil {
+		return err
+	}
+	if err := errors.Join(s.recordLoss(Loss{LostCount: 1}), s.RequireVerification(), s.Sync()); err != nil {
 		return err
 	}
 	s.options.Logger.Error("damage to a layer file has destroyed values that no peer in reach has", "versions", len(lost), "first_key", string(lost[0].Key))

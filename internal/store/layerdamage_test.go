@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func TestLayerDamageSurvivesARestartAndCanBeAbandoned(t *testing.T) {
@@ -140,5 +141,59 @@ func TestCarryFindsLayerValuesWithoutTheirEntries(t *testing.T) {
 		if passCount == 0 {
 			t.Error("no table had entries, expected one")
 		}
+	}
+}
+
+// abandonDamagedPage damages one page of a layer file in a store with recordedCount lost versions, and reports whether the store gives its values up.
+func abandonDamagedPage(t *testing.T, recordedCount int) bool {
+	f := newEditFixture(t, vfs.NewMem())
+	f.installLayers(200)
+	f.purgeKeys("unrelated")
+	recorded := make([]uint64, recordedCount)
+	for i := range recorded {
+		recorded[i] = uint64(i)
+	}
+	requireNoError(t, f.AddLostVersions(recorded))
+	f.close()
+	flipByte(t, f.options.FS, "/data/layers/100-200", -10)
+	f.open()
+	if f.layers.CheckFiles(t.Context()) == nil {
+		t.Fatal("CheckFiles has found no damage")
+	}
+	f.freeDeadBytes(time.Minute)
+	damaged := f.ListDamagedValues()
+	isAbandoned := f.AbandonDamagedValues(damaged) == nil
+	hashes, err := f.ListLostVersions()
+	requireNoError(t, err)
+	for _, version := range damaged {
+		live, err := f.FindVersions(version.Key)
+		requireNoError(t, err)
+		if isLive, isRecorded := hasVersion(live, version.Version), slices.Contains(hashes, hashLostVersion(version.Key, version.Version)); isLive == isRecorded || isLive == isAbandoned {
+			t.Fatalf("a damaged version is live: %t, recorded: %t, and abandoned: %t, expected only the first or the others", isLive, isRecorded, isAbandoned)
+		}
+	}
+	return isAbandoned && len(damaged) > 0
+}
+
+func TestEveryAbandonedVersionIsRecorded(t *testing.T) {
+	t.Parallel()
+	if !abandonDamagedPage(t, 2000) {
+		t.Error("the store keeps its destroyed values, expected that it gives them up despite a purge")
+	}
+}
+
+func TestKnownFaultDestroyedValuesAboveTheLimitBlockSnapshots(t *testing.T) {
+	t.Parallel()
+	knownfault.ExpectFailure(t, abandonDamagedPage(t, MaxAbandonedVersions), "the store keeps destroyed values, and so cannot send its state")
+}
+
+func TestLostVersionsOfAPeerAreRecordedOrRefused(t *testing.T) {
+	t.Parallel()
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 400))
+	requireNoError(t, s.addLostVersions([]uint64{1, 2}, 3))
+	overflowError := s.addLostVersions([]uint64{3, 4}, 3)
+	requireNoError(t, s.addLostVersions([]uint64{2, 5}, 3))
+	if hashes, err := s.ListLostVersions(); overflowError == nil || err != nil || !slices.Equal(hashes, []uint64{1, 2, 5}) {
+		t.Errorf("ListLostVersions = %v, %v after the error %v, expected 1, 2 and 5 after a refusal", hashes, err, overflowError)
 	}
 }

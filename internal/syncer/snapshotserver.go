@@ -159,10 +159,8 @@ func (s *Session) startTarget(now time.Time, request *wire.SnapshotOpen) error {
 	backlogCount := min(view.View.BlockCount-min(view.View.BlockCount, request.End), maxTailBlocks)
 	s.unmeasuredTail = store.Range{First: max(view.View.Horizon.End, view.View.End-min(view.View.End, backlogCount)), End: view.View.End}
 	// A loss changes no head, so the peer may have this target from before it.
-	if hashes, err := r.store.ListLostVersions(); err != nil {
+	if err := s.sendLostVersions(); err != nil {
 		return err
-	} else if len(hashes) > 0 {
-		s.queueUnlocked(&wire.LostVersions{Hashes: hashes})
 	}
 	if request.NeedsTarget || request.Digest != view.digest {
 		target := snapshot.NewTarget(view.View)

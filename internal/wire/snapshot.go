@@ -83,7 +83,7 @@ type VerifyRequest struct{ noFields }
 // MaxLostVersions limits LostVersions.Hashes.
 const MaxLostVersions = 1024
 
-// LostVersions precedes the reply to a SnapshotOpen. It has the hashes of versions that damage has removed from a state, and that no purge explains.
+// LostVersions precedes a LayerOffer and the reply to a SnapshotOpen, repeatedly if necessary. It has the hashes of versions that damage has removed from a state, and that no purge explains.
 type LostVersions struct{ Hashes []uint64 }
 
 func (m *LostVersions) listFields() []field {

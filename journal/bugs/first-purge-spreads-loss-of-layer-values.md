@@ -12,7 +12,7 @@
 
 **Rejected.** No purges while a device reports a loss: the report can be acknowledged before the holder returns. A field of the target: release 2bb644c refuses a longer one, while it skips an unknown message. A tombstone as the record: reads would show it as a conflict.
 
-**Still open.** Versions beyond the first 1,024. A holder or a sender of release 2bb644c, and a sender that took its state as layers or has rebuilt its index since, which lack the record. A dataset with purges therefore still gives up no value.
+**Left for [a later fix](lost-versions-go-unrecorded.md).** Versions beyond the first 1,024. A holder or a sender of release 2bb644c, and a sender that took its state as layers or has rebuilt its index since, which lack the record. A dataset with purges therefore still gave up no value.
 
 **Cost.** 5 bytes for each lost version before each of those, for good. With purges, one lookup for each version that a count would remove.
 A lost version that is restored, deleted and purged can return from a second holder that was away throughout.
