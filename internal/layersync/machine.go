@@ -19,8 +19,9 @@ type Conditions struct {
 	// HasRelay says that a relay is connected, and HasSender that it is the one that has offered the plan.
 	HasRelay, HasSender bool
 	// IsDrained says that no peer's block can merge and no other state is being installed, as long as the fetches stay paused.
-	// It is false while the store has undecided versions.
 	IsDrained bool
+	// HasUndecided says that the store waits for a peer's verdict on a version. IsDrained is then false.
+	HasUndecided bool
 	// IsCurrent says that the node has the blocks of its upstream, and HasOtherState that it has saved a part of a download by key ranges.
 	IsCurrent, HasOtherState bool
 	// TabletLead is the number of blocks that a connected tablet can supply, or 0 unless those are most of what the relay can.
@@ -111,7 +112,7 @@ func (m *machine) update(now time.Time, conditions Conditions) (hasChanged bool)
 	isSuspended := m.trial.update(now, m.progress, m.pausesFetches() && conditions.HasRelay && m.progress.awaitsRelay, conditions.TabletLead)
 	// Without a relay, a wait as long as that for the sender of any other state precedes the blocks of other tablets.
 	isActive := m.phase != phaseNone && !isSuspended && conditions.MayContinue && (m.isActive || conditions.MayStart) && m.failures.IsDue(now) &&
-		(conditions.HasRelay || now.Sub(m.progressAt) < download.SenderReturnTimeout || m.isActive && !m.progress.awaitsRelay)
+		(conditions.HasRelay || now.Sub(m.progressAt) < download.SenderReturnTimeout || m.isActive && !m.progress.awaitsRelay && !conditions.HasUndecided)
 	hasChanged = isActive != m.isActive || isActive && conditions.IsDrained && !m.conditions.IsDrained
 	m.conditions, m.isActive, m.updatedAt = conditions, isActive, now
 	return hasChanged
@@ -134,8 +135,8 @@ func (m *machine) isUnavailable(now time.Time) bool {
 }
 
 // isAbandoned reports whether the files should go. Those of a plan that has ended go once the node has taken the state in another way.
-func (m *machine) isAbandoned(now time.Time, timeout time.Duration, hasMergedSinceEnd bool) bool {
-	isReplaced := m.phase == phaseNone && (m.conditions.HasOtherState || m.conditions.IsCurrent && hasMergedSinceEnd)
+func (m *machine) isAbandoned(now time.Time, timeout time.Duration, hasMergedSinceStart bool) bool {
+	isReplaced := m.phase == phaseNone && (m.conditions.HasOtherState || m.conditions.IsCurrent && hasMergedSinceStart)
 	return isReplaced || !m.isActive && m.conditions.IsCurrent && now.Sub(m.progressAt) > timeout
 }
 

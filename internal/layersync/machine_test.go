@@ -10,6 +10,7 @@ import (
 var (
 	start        = time.Unix(1e9, 0)
 	withoutRelay = Conditions{MayStart: true, MayContinue: true}
+	undecided    = Conditions{MayStart: true, MayContinue: true, HasUndecided: true}
 	withRelay    = Conditions{MayStart: true, MayContinue: true, HasRelay: true}
 	withSender   = Conditions{MayStart: true, MayContinue: true, HasRelay: true, HasSender: true}
 )
@@ -38,6 +39,9 @@ func TestMachineDecides(t *testing.T) {
 		{"a cut", waiting, download.SenderReturnTimeout - time.Second, []Conditions{withoutRelay}, true, false},
 		{"an outage", waiting, time.Hour, []Conditions{withoutRelay}, false, false},
 		{"complete files in an outage", progress{isComplete: true}, time.Hour, []Conditions{withoutRelay}, true, false},
+		{"a verdict in a cut", progress{isComplete: true}, download.SenderReturnTimeout - time.Second, []Conditions{undecided}, true, false},
+		{"a verdict in an outage", progress{isComplete: true}, download.SenderReturnTimeout, []Conditions{undecided}, false, false},
+		{"a verdict after an outage", progress{isComplete: true}, time.Minute, []Conditions{undecided, withRelay}, true, false},
 		{"a refusal by the sender", refused, time.Second, []Conditions{withSender}, true, true},
 		{"a refusal by another relay", refused, time.Second, []Conditions{withRelay}, true, false},
 		{"a lasting refusal by another relay", refused, download.SenderReturnTimeout, []Conditions{withRelay}, true, true},

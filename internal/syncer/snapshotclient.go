@@ -175,6 +175,10 @@ func (s *Session) reviewBacklog(now time.Time) {
 
 // updateDownload advances the download, and suspends the scheduler while anything needs that.
 func (r *Replica) updateDownload(now time.Time) {
+	// The chunks stay, and the next relay continues with them.
+	if c := r.snapshotClient; c.GetStep() == download.StepDraining && r.awaitsVerdictOfRelay() && now.Sub(c.GetLastContact()) >= download.SenderReturnTimeout {
+		c.RecordFailure(now)
+	}
 	pausesFetches := r.updateLayers(now)
 	pausesFetches = r.snapshotClient.Update(now) || pausesFetches
 	r.scheduler.IsSuspended = pausesFetches || r.space.suspendsFetches || r.store.View().IsRestaging

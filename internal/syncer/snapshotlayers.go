@@ -43,10 +43,11 @@ func (h senderHost) OfferLayers(request *wire.Fetch, backlog store.Range) (end u
 		IgnoresCost: r.config.OffersAllLayers,
 	}
 	plan, end := lacking.ChoosePlan(r.layers.GetCatalog(), request)
-	if plan != nil {
-		h.queueUnlocked(plan.MakeOffer(lacking.ListAbsentTips(request)))
+	if plan == nil || h.sendLostVersions() != nil {
+		return 0, false
 	}
-	return end, plan != nil
+	h.queueUnlocked(plan.MakeOffer(lacking.ListAbsentTips(request)))
+	return end, true
 }
 
 // allowOptionalState lets request accept a snapshot or layers. The one that has begun excludes the other.
@@ -115,11 +116,11 @@ func (r *Replica) updateLayers(now time.Time) (pausesFetches bool) {
 		return false
 	}
 	relay, sender := r.findLayerRelay(0), r.sessionsByName[status.SenderName]
-	isFree := r.snapshotClient.GetStep() == download.StepNone
+	isFree, hasUndecided := r.snapshotClient.GetStep() == download.StepNone, len(r.store.ListUndecided()) > 0
 	pausesFetches = r.layerClient.Update(now, layersync.Conditions{
 		MayStart: isFree && !r.isDownloadPaused.Load(), MayContinue: !r.isUploadOnly,
 		HasRelay: relay != nil, HasSender: sender != nil && !sender.hasFailed,
-		IsDrained: isFree && downloadHost{r}.IsDrained(now) && len(r.store.ListUndecided()) == 0,
+		IsDrained: isFree && downloadHost{r}.IsDrained(now) && !hasUndecided, HasUndecided: hasUndecided,
 		IsCurrent: r.hasUpstreamBlocks(), HasOtherState: r.snapshotFiles.savedBytes.Load() > 0, TabletLead: r.measureTabletLead(relay),
 	})
 	// The scheduler would prefer the upstream, which has just been measured as slow.

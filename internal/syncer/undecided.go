@@ -66,6 +66,11 @@ func (r *Replica) needsRelayForVerdicts() bool {
 	return !reachesRelay && (knowsRelay || mayHaveRelayAddress && r.store.View().HasDotless())
 }
 
+// awaitsVerdictOfRelay reports whether the connected peers have left a version undecided, and no relay is in reach.
+func (r *Replica) awaitsVerdictOfRelay() bool {
+	return r.undecided.retry.HasFailed() && r.undecided.verdicts == nil && r.needsRelayForVerdicts()
+}
+
 func isProvisional(verdict block.Verdict) bool { return !verdict.IsFinal }
 
 // collectVerdicts joins the answers of the selected peers to verdicts, and keeps those that every answer has. It calls finish once all are final, or when each

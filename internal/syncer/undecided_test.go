@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -188,4 +189,25 @@ func TestCarriersOfAMiscountedChainShowOnlyItsConflicts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The tablet has lostVersion, which lies below the floor of the relay's state. It loses the relay with the last chunk.
+func TestUndecidedSnapshotLetsATabletWithoutRelaysFetch(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet, neighbour := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("neighbour", false)
+	tablet.carryLostVersion()
+	tablet.pruneLog()
+	relay.overwriteKey()
+	relay.pruneLog()
+	relay.disableDownloads()
+	link := network.connect(tablet, relay)
+	network.runUntil(time.Minute, "the download is complete", func() bool { return tablet.snapshotClient.GetStep() >= download.StepDraining })
+	link.close(errors.New("cut"))
+	network.maintainUntil(time.Second, "a version is undecided", func() bool { return len(tablet.store.ListUndecided()) > 0 })
+	neighbour.write("site", 1)
+	network.connect(tablet, neighbour)
+	network.maintainUntil(time.Minute, "the tablet has the write of its neighbour", func() bool { return tablet.hasKey("site/0") })
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has both versions", func() bool { return len(tablet.listVersions("key")) == 2 })
 }
