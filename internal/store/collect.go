@@ -36,6 +36,8 @@ type collector struct {
 	wasAboveLimits       bool
 	snapshotCount        uint64
 	installedAt, endedAt time.Time
+	// mayDropMore says that the last collection has freed space, which the values of a file that it has kept may need.
+	mayDropMore bool
 	// The search continues at searchStart. hasFound says that its pass has found a damaged value.
 	searchStart []byte
 	searchRetry backoff.Backoff
@@ -139,7 +141,7 @@ func (s *Store) collectValues(now time.Time, level SpaceLevel) (more bool, err e
 		return false, nil
 	}
 	if !more {
-		c.current, c.endedAt = nil, now
+		c.current, c.endedAt, c.mayDropMore = nil, now, c.current.HasDroppedFiles() && c.current.HasKeptFiles()
 	}
 	return more, err
 }
@@ -158,7 +160,7 @@ func (s *Store) isCollectionDue(now time.Time, level SpaceLevel) (bool, error) {
 		return false, err
 	}
 	hasChanged := growth > 0 || uncollected != nil
-	if hasChanged && level >= SpaceLow || s.layers.HasDroppedFiles() {
+	if (hasChanged || c.mayDropMore) && level >= SpaceLow || s.layers.HasDroppedFiles() {
 		return true, nil
 	}
 	if !hasChanged || (growth < entryCount/2 || c.keepsFetchedValues.Load()) && age < maxCollectionInterval && !layerset.ExceedsLimits(files) {
@@ -170,19 +172,28 @@ func (s *Store) isCollectionDue(now time.Time, level SpaceLevel) (bool, error) {
 
 // newCollection returns a collection of the files that are worth it, or with dropsAll of all whose values fit on the disk.
 func (s *Store) newCollection(dropsAll bool) *state.Collection {
-	return &state.Collection{Select: func(files []layerset.FileInfo, usages layerset.Usages) []uint64 {
+	collection := &state.Collection{OmitsStoredValues: s.GetSpace().GetLevel() >= SpaceLow}
+	collection.Select = func(files []layerset.FileInfo, usages layerset.Usages) (numbers []uint64) {
 		space := s.MeasureSpace()
-		freeBytes := space.CountBytesAbove(SpaceFull)
-		return s.layers.SelectDrops(files, usages, freeBytes, space.CountBytesAbove(SpaceCritical)-freeBytes, dropsAll)
-	}}
+		// An eighth of the reserve is the margin for the estimate.
+		room := layerset.Room{
+			FreeBytes: space.CountBytesAbove(SpaceFull), ReturnedBytes: space.CountBytesAbove(SpaceCritical), GainfulBytes: space.CountBytesAbove(spaceMinimal) - space.ReserveBytes/8,
+		}
+		numbers, collection.UsesReserve = s.layers.SelectDrops(files, usages, room, dropsAll)
+		return numbers
+	}
+	return collection
 }
 
 func (s *Store) stepCollection(collection *state.Collection) (more bool, err error) {
 	s.space.copyMutex.Lock()
 	defer s.space.copyMutex.Unlock()
 	if collection.IsMoving() {
-		space := s.MeasureSpace()
-		if collection.MaxRunBytes = min(int64(s.options.ValueRunBytes), space.CountBytesAbove(SpaceCritical)); collection.MaxRunBytes <= 0 {
+		space, limit := s.MeasureSpace(), SpaceCritical
+		if collection.UsesReserve {
+			limit = spaceMinimal
+		}
+		if collection.MaxRunBytes = min(int64(s.options.ValueRunBytes), space.CountBytesAbove(limit)); collection.MaxRunBytes <= 0 {
 			return false, fmt.Errorf("%w: %d free bytes do not suffice to move the values of a layer file", ErrDiskFull, space.AvailableBytes)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layerset"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -32,6 +33,10 @@ const (
 type Collection struct {
 	// Select returns the numbers of those files that the collection drops.
 	Select func([]layerset.FileInfo, layerset.Usages) []uint64
+	// OmitsStoredValues makes the first pass look for values that the index has too, as after an interrupted move. That reads all its values.
+	OmitsStoredValues bool
+	// UsesReserve is for the caller. It says that Select has counted on the part of the reserve that is for freeing space.
+	UsesReserve bool
 	// MaxRunBytes limits a step for which IsMoving holds.
 	MaxRunBytes int64
 	// EntryCount is the number of entries, once the first pass has ended. RemovedCount is that of the removed values.
@@ -56,6 +61,9 @@ func (c *Collection) IsMoving() bool {
 
 // HasKeptFiles reports whether c, which has ended, has not dropped all the files of its first step.
 func (c *Collection) HasKeptFiles() bool { return len(c.dropped) < len(c.files) }
+
+// HasDroppedFiles reports whether c, which has ended, has dropped any.
+func (c *Collection) HasDroppedFiles() bool { return len(c.dropped) > 0 }
 
 // Collect does one step of c, and reports whether there is more. After an error the caller may repeat the step.
 func (d *DB) Collect(c *Collection) (more bool, err error) {
@@ -132,10 +140,18 @@ func (d *DB) visitIndexedKeys(start []byte, visit func(key []byte, entries []Ent
 func getKeyName(versionKey []byte) []byte { return versionKey[:len(versionKey)-block.VersionBytes] }
 
 func (d *DB) measureFiles(c *Collection, layers *layerset.Reader) (next []byte, err error) {
-	return d.visitIndexedKeys(c.start, func(key []byte, entries []Entry) bool {
+	stored, err := d.newStoredValues()
+	if err != nil {
+		return nil, err
+	}
+	next, err = d.visitIndexedKeys(c.start, func(key []byte, entries []Entry) bool {
 		c.EntryCount += uint64(len(entries))
 		for _, entry := range entries {
-			if layers.Has(entry.Reference) {
+			switch {
+			case !layers.Has(entry.Reference):
+			case c.OmitsStoredValues && stored.contains(key, entry.Version):
+				c.usages.AddStored(entry.Reference)
+			default:
 				c.usages.Add(entry.Reference, func() int {
 					content, _ := d.readLatestContent(layers, key, entry) // The move reports a failure.
 					return len(content.Value)
@@ -144,6 +160,23 @@ func (d *DB) measureFiles(c *Collection, layers *layerset.Reader) (next []byte, 
 		}
 		return true
 	})
+	return next, errors.Join(err, stored.values.Close())
+}
+
+// storedValues looks up the values of ascending versions in the index. Its user closes values.
+type storedValues struct {
+	values   *index.Iterator
+	indexKey []byte
+}
+
+func (d *DB) newStoredValues() (*storedValues, error) {
+	values, err := d.index.NewIterator([]byte{keyspace.Value})
+	return &storedValues{values: values}, err
+}
+
+func (s *storedValues) contains(key []byte, version block.Version) bool {
+	s.indexKey = keyspace.AppendVersionKey(s.indexKey[:0], keyspace.Value, key, version)
+	return s.values.SeekGE(s.indexKey) && bytes.Equal(s.values.Key(), s.indexKey)
 }
 
 // visitDependentValues is visitIndexedKeys for each version that depends on one of the files with numbers, and whose value the index lacks.
@@ -151,18 +184,14 @@ func (d *DB) measureFiles(c *Collection, layers *layerset.Reader) (next []byte, 
 func (d *DB) visitDependentValues(start []byte, layers *layerset.Reader, numbers []uint64,
 	visit func(key []byte, entry Entry, content Content, readError error) bool,
 ) (next []byte, err error) {
-	values, err := d.index.NewIterator([]byte{keyspace.Value})
+	stored, err := d.newStoredValues()
 	if err != nil {
 		return nil, err
 	}
-	var indexKey []byte
 	next, err = d.visitIndexedKeys(start, func(key []byte, entries []Entry) bool {
 		more := true
 		for _, entry := range entries {
-			if !dependsOnAny(entry, numbers) || !layers.Has(entry.Reference) {
-				continue
-			}
-			if indexKey = keyspace.AppendVersionKey(indexKey[:0], keyspace.Value, key, entry.Version); values.SeekGE(indexKey) && bytes.Equal(values.Key(), indexKey) {
+			if !dependsOnAny(entry, numbers) || !layers.Has(entry.Reference) || stored.contains(key, entry.Version) {
 				continue
 			}
 			content, err := d.readLatestContent(layers, key, entry)
@@ -170,7 +199,7 @@ func (d *DB) visitDependentValues(start []byte, layers *layerset.Reader, numbers
 		}
 		return more
 	})
-	return next, errors.Join(err, values.Close())
+	return next, errors.Join(err, stored.values.Close())
 }
 
 func dependsOnAny(entry Entry, numbers []uint64) bool {
