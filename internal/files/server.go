@@ -80,6 +80,9 @@ func (p *Peer) openServed(stores []*Store, ref Ref) (err error) {
 			return nil
 		}
 	}
+	for _, store := range stores {
+		store.refused.Store(&ref)
+	}
 	return fs.ErrNotExist
 }
 

@@ -50,6 +50,9 @@ type Store struct {
 	// flawMutex guards flaws, which has the files that have their final name and must not be relied on.
 	flawMutex sync.Mutex
 	flaws     map[Ref]flaw
+
+	// refused is the last file that a peer has requested in vain, or nil.
+	refused atomic.Pointer[Ref]
 }
 
 // OpenStore removes what interrupted Writers have left in directory, which need not exist.
@@ -183,6 +186,9 @@ func (s *Store) IsDamaged(ref Ref) bool { return s.getFlaw(ref) == flawDamaged }
 
 // MarkDamaged makes IsDamaged hold for a file that an earlier process has found damaged, or that is gone.
 func (s *Store) MarkDamaged(ref Ref) { s.setFlaw(ref, flawDamaged) }
+
+// TakeRefused returns, once, the last file that a peer has requested and no served store could open. It is nil if there is none.
+func (s *Store) TakeRefused() *Ref { return s.refused.Swap(nil) }
 
 // ListDamaged returns the files for which IsDamaged holds, in the order of their IDs.
 func (s *Store) ListDamaged() []Ref {

@@ -27,6 +27,9 @@ func (l *Library) review(now time.Time, role Role) (err error) {
 	for _, ref := range l.files.ListDamaged() {
 		err = errors.Join(err, l.removeFile(ref))
 	}
+	if refused := l.files.TakeRefused(); refused != nil && l.isComplete(*refused) {
+		err = errors.Join(err, l.removeAbsent())
+	}
 	for _, ref := range slices.Clone(l.downloading) {
 		if file := l.stored[ref]; file != nil && file.download != nil && file.download.GetStatus().IsComplete {
 			file.closeDownload()
@@ -46,6 +49,17 @@ func (l *Library) review(now time.Time, role Role) (err error) {
 	err = errors.Join(err, l.updateDownloads(now, wanted))
 	l.removeUnused(now, wanted)
 	l.isStale = l.isStale || err != nil
+	return err
+}
+
+// removeAbsent forgets the complete files that another program has deleted.
+func (l *Library) removeAbsent() error {
+	entries, err := l.files.List()
+	for _, ref := range l.listStored() {
+		if err == nil && l.stored[ref].isComplete && !slices.Contains(entries, files.Entry{Ref: ref}) {
+			err = l.removeFile(ref)
+		}
+	}
 	return err
 }
 

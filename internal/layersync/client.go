@@ -57,8 +57,9 @@ type Client struct {
 	transfer *transfer
 	// interruptedContents, unless it is nil, is the unfinished fetch of a discarded installation.
 	interruptedContents *ContentFetch
-	// endPosition is the length of the log when the last plan ended.
-	endPosition uint64
+	// startPosition is the length of the log when the last plan had its starting cut, or ended without it.
+	startPosition uint64
+	hasStart      bool
 	// isClean says that no other file remains.
 	isClean  bool
 	repairer repairer
@@ -148,7 +149,7 @@ func (c *Client) HandleOffer(now time.Time, senderName string, offer *wire.Layer
 	c.mutex.Unlock()
 	if isAccepted {
 		c.closeTransfer()
-		c.plan, c.absentTips, c.isClean = plan, offer.AbsentTips, false
+		c.plan, c.absentTips, c.isClean, c.hasStart = plan, offer.AbsentTips, false, false
 		c.transfer, _ = c.startTransfer(now, plan, senderName) // Advance tries again, and reports the failure.
 		c.config.Wake()
 	}
@@ -198,9 +199,12 @@ func (c *Client) Advance(now time.Time) (result Result) {
 	c.mutex.Lock()
 	state := c.machine
 	c.mutex.Unlock()
+	if c.plan != nil && !c.hasStart {
+		c.startPosition, c.hasStart = c.config.Store.View().End, state.phase == phaseMerging
+	}
 	var err error
 	switch result.SenderName = state.senderName; {
-	case state.hasFiles && state.isAbandoned(now, c.config.AbandonTimeout, state.phase == phaseNone && c.config.Store.HasMergedRemoteFrom(c.endPosition)):
+	case state.hasFiles && state.isAbandoned(now, c.config.AbandonTimeout, state.phase == phaseNone && c.config.Store.HasMergedRemoteFrom(c.startPosition)):
 		err = errAbandoned
 	case state.phase == phaseNone:
 		c.dropPlan()
@@ -331,7 +335,7 @@ func (c *Client) dropPlan() {
 	if c.plan != nil {
 		c.closeTransfer()
 		c.interruptedContents = nil
-		c.ended, c.plan, c.endPosition, c.isClean = c.plan, nil, c.config.Store.View().End, false
+		c.ended, c.plan, c.isClean = c.plan, nil, false
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/layer"
 	"github.com/norvane/dagkv/internal/layersync"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -162,4 +163,47 @@ func TestValuesAreTakenWhileTheMergeWaits(t *testing.T) {
 		t.Error("the plan still waits for the relay, which has sent all values")
 	}
 	f.finish(1)
+}
+
+// removeLayerFiles deletes the files of a relay's library behind its back.
+func (n *testNode) removeLayerFiles() {
+	entries, err := n.layers.GetFiles().List()
+	for _, entry := range entries {
+		err = errors.Join(err, n.fs.Remove(n.layers.GetFiles().GetPath(entry.Ref)))
+	}
+	requireNoError(n.network.t, err)
+}
+
+func TestRelayReplacesLayersWhoseFilesAreDeleted(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		f := newLayerFleet(t)
+		relay := f.relays[index]
+		relay.removeLayerFiles()
+		f.connect(f.tablet, relay)
+		f.maintainUntil(time.Minute, "the tablet is current", f.isCurrent)
+		f.maintainUntil(time.Minute, "the relay has the files that it offers", func() bool {
+			chain := relay.layers.GetCatalog().FromEmpty.ListChain()
+			return len(chain) > 0 && !slices.ContainsFunc(chain, func(offered *layer.Layer) bool { return !relay.layers.GetFiles().Has(offered.File) })
+		})
+	}
+}
+
+// The plan lacks some of its headers, so it cannot tell that its layers are merged. No block follows its failure.
+func TestTabletThatIsCurrentByBlocksRemovesItsFailedPlan(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	neighbour := f.addNode("neighbour", false)
+	neighbour.copyLog(f.relays[0])
+	link := f.connect(f.tablet, f.relays[0])
+	link.bytesPerStep = 200
+	f.maintainUntil(time.Minute, "the first bytes are saved", func() bool { return f.tablet.Status(0).SnapshotBytes > 0 })
+	link.close(errors.New("cut"))
+	link = f.connect(f.tablet, neighbour)
+	f.maintainUntil(time.Minute, "the tablet has the blocks", func() bool { return f.tablet.store.View().Digest() == f.relays[0].store.View().Digest() })
+	link.close(nil)
+	f.relays[0].disconnect()
+	f.relays[0].removeLayerFiles()
+	f.connect(f.tablet, f.relays[0])
+	f.maintainUntil(time.Minute, "the status has no saved bytes", f.isCurrent)
 }
