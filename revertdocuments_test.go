@@ -74,3 +74,28 @@ func TestLatePatchOfTheFirstOfManyRevertedPutsChangesOnlyItsLeaves(t *testing.T)
 	applyOperations(t, relay, dagkv.Operation{Key: "order", Patch: []byte("{}"), IfVersions: versions})
 	expectDocument(t, relay, "order", `{"technician":"ana","status":"invoiced"}`, 1, 0)
 }
+
+func TestLatePatchOfARevertedPatchBeforeManyPutsChangesOnlyItsLeaves(t *testing.T) {
+	for _, earlierPutCount := range []int{0, 1} {
+		t.Run(fmt.Sprint(earlierPutCount), func(t *testing.T) {
+			nodes := openOfflineNodes(t, newTestFleet(t))
+			relay, faulty, tablet := nodes[0], nodes[1], nodes[2]
+			putValue(t, relay, "order", `{"technician":"ana","status":"open"}`)
+			copyHistory(t, relay, faulty)
+			for i := range 70 {
+				if i == earlierPutCount {
+					patchDocument(t, faulty, "order", `{"technician":"patched"}`, nil)
+					copyHistory(t, faulty, tablet)
+				}
+				putValue(t, faulty, "order", fmt.Sprintf(`{"technician":"nobody %d","status":"open"}`, i))
+			}
+			copyHistory(t, faulty, relay)
+			revertOrder(t, relay, "left", time.Unix(1, 0))
+			waitForLaterClock(t, relay, "order")
+			patchDocument(t, tablet, "order", `{"status":"completed"}`, nil)
+			copyHistory(t, tablet, relay)
+			// A patch of a put that only undone_times covers is also a whole conflict.
+			expectDocument(t, relay, "order", `{"technician":"ana","status":"completed"}`, 2, earlierPutCount)
+		})
+	}
+}

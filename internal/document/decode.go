@@ -121,7 +121,15 @@ func (s *stampDecoder) readNumber(text []byte, maximum uint64) uint64 {
 
 func (s *stampDecoder) readOrigin(array []byte) Origin {
 	tuple := s.readTuple(array)
-	return Origin{s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime)}
+	return Origin{s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime), s.readOptionalNumber(tuple[2])}
+}
+
+// readOptionalNumber returns 0 for an absent number.
+func (s *stampDecoder) readOptionalNumber(text []byte) uint64 {
+	if text == nil {
+		return 0
+	}
+	return s.readNumber(text, maxTime)
 }
 
 func (s *stampDecoder) readString(quoted []byte) []byte {

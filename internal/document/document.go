@@ -44,6 +44,8 @@ type Origin struct {
 	time uint64
 	// checksum tells apart the values and tombstones that have the same time. It is 0 in the oldest stamps, and then matches any.
 	checksum uint64
+	// author is the result of computeAuthorDigest for the device that made the put, or 0 if that is unknown. Matches ignores it.
+	author uint64
 }
 
 // Matches reports whether versions with the origins o and other merge.
@@ -184,6 +186,13 @@ func (d *Document) ListWritersSince(minTime uint64) map[uint64]bool {
 
 // GetOrigin returns the origin of d.
 func (d *Document) GetOrigin() Origin { return d.origin }
+
+// RecordOriginAuthor takes the author of the parsed version. If that is a put, a revert of another device can then tell that it has not undone it.
+func (d *Document) RecordOriginAuthor(author []byte) {
+	if d.origin.author == 0 && d.revertStamp == nil && !d.HasUndoneOrigins() && !d.IsPatched() {
+		d.origin.author = computeAuthorDigest(author)
+	}
+}
 
 // CountWriters returns the size of the version vector, which MaxWriters bounds.
 func (d *Document) CountWriters() int { return len(d.vector.dots) }

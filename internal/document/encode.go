@@ -86,8 +86,16 @@ func (e *stampEncoder) appendNumber(number uint64) *stampEncoder {
 	return e
 }
 
+// appendOptionalNumber appends a comma and number, unless that is 0.
+func (e *stampEncoder) appendOptionalNumber(number uint64) *stampEncoder {
+	if number == 0 {
+		return e
+	}
+	return e.appendText(",").appendNumber(number)
+}
+
 func (e *stampEncoder) appendOrigin(origin Origin) *stampEncoder {
-	return e.appendText("[").appendNumber(origin.time).appendText(",").appendNumber(origin.checksum).appendText("]")
+	return e.appendText("[").appendNumber(origin.time).appendText(",").appendNumber(origin.checksum).appendOptionalNumber(origin.author).appendText("]")
 }
 
 // appendPath appends a JSON Pointer as a string, without its first slash.

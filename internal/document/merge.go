@@ -15,13 +15,13 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 		return false, nil //nolint:nilerr // Only the winner must be a document.
 	}
 	if d.origin.Matches(other.origin) {
-		d.origin.checksum = cmp.Or(d.origin.checksum, other.origin.checksum)
+		d.origin.checksum, d.origin.author = cmp.Or(d.origin.checksum, other.origin.checksum), cmp.Or(d.origin.author, other.origin.author)
 		d.digests.mergeStamps(other.digests)
 	} else if !d.alignOrigins(&other, value, versionTime) {
 		return false, nil
 	}
 	d.AddUndoneOrigins(other.undoneOrigins...)
-	d.AddUndoneTimes(other.undoneTimes.first, other.undoneTimes.last)
+	d.undoneTimes.addRange(other.undoneTimes)
 	forkedWriters := slices.Concat(d.listCoveredWriters(other.lastEdits), other.listCoveredWriters(d.lastEdits))
 	for _, member := range other.members.All() {
 		d.mergeMember(&other, d.members.ensureCopy(member), member, forkedWriters)

@@ -2,42 +2,59 @@ package document
 
 import (
 	"bytes"
+	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // MaxUndoneOrigins bounds the reverted puts and deletes whose late patches merge with a document. It keeps the newest ones.
 const MaxUndoneOrigins = 64
 
 // NewTombstoneOrigin returns the origin of the patches that follow a tombstone of the time originTime.
-func NewTombstoneOrigin(originTime uint64) Origin { return Origin{originTime, computeChecksum(nil)} }
+func NewTombstoneOrigin(originTime uint64) Origin {
+	return Origin{time: originTime, checksum: computeChecksum(nil)}
+}
 
 // HasUndoneOrigin reports whether a revert has undone the put or delete origin, so that its patches merge with d.
 func (d *Document) HasUndoneOrigin(origin Origin) bool {
 	return slices.ContainsFunc(d.undoneOrigins, origin.Matches) || d.HasUndoneTime(origin)
 }
 
-// timeRange includes both times. The zero value is empty.
-type timeRange struct{ first, last uint64 }
+// computeAuthorDigest is never 0. It has 16 bits, since a collision only leaves a conflict.
+func computeAuthorDigest(author []byte) uint64 { return xxhash.Sum64(author)%math.MaxUint16 + 1 }
 
-// HasUndoneTime reports whether d knows only that origin has the time of undone writes. It may be an offline put that nobody has reverted.
+// timeRange includes both times. It is limited to the origins of one author, unless that is 0. The zero value is empty.
+type timeRange struct{ first, last, author uint64 }
+
+func (r *timeRange) addRange(other timeRange) {
+	switch {
+	case other.last == 0 || other.first > other.last:
+	case r.last == 0:
+		*r = other
+	default:
+		if r.first, r.last = min(r.first, other.first), max(r.last, other.last); r.author != other.author {
+			r.author = 0
+		}
+	}
+}
+
+func (r *timeRange) mayContain(origin Origin) bool {
+	return origin.time >= max(r.first, 1) && origin.time <= r.last && (r.author == origin.author || r.author == 0 || origin.author == 0)
+}
+
+// HasUndoneTime reports whether d knows only that origin has the time of undone writes, and no other author. It may be an offline put that nobody has reverted.
 // So a patch of it merges, and must also stay a conflict as a whole.
 func (d *Document) HasUndoneTime(origin Origin) bool {
-	return origin.time >= max(d.undoneTimes.first, 1) && origin.time <= d.undoneTimes.last &&
-		!d.origin.Matches(origin) && !slices.ContainsFunc(d.undoneOrigins, origin.Matches)
+	return d.undoneTimes.mayContain(origin) && !d.origin.Matches(origin) && !slices.ContainsFunc(d.undoneOrigins, origin.Matches)
 }
 
 // HasUndoneTimes reports whether HasUndoneTime may hold for any origin.
 func (d *Document) HasUndoneTimes() bool { return d.undoneTimes.last > 0 }
 
-// AddUndoneTimes is AddUndoneOrigins for all origins with times from first to last.
-func (d *Document) AddUndoneTimes(first, last uint64) {
-	if last == 0 || first > last {
-		return
-	}
-	if d.HasUndoneTimes() {
-		first, last = min(first, d.undoneTimes.first), max(last, d.undoneTimes.last)
-	}
-	d.undoneTimes = timeRange{first, last}
+// AddUndoneTimes is AddUndoneOrigins for all origins of author with times from first to last.
+func (d *Document) AddUndoneTimes(author string, first, last uint64) {
+	d.undoneTimes.addRange(timeRange{first, last, computeAuthorDigest([]byte(author))})
 }
 
 // HasUndoneOrigins reports whether HasUndoneOrigin holds for any origin.
@@ -157,13 +174,13 @@ func (s *stampDecoder) readUndoneOrigins(array []byte) {
 // appendUndoneTimes appends a comma and a member, or nothing for an empty range.
 func (e *stampEncoder) appendUndoneTimes(times timeRange) {
 	if times.last > 0 {
-		e.appendText(`,"undone_times":[`).appendNumber(times.first).appendText(",").appendNumber(times.last).appendText("]")
+		e.appendText(`,"undone_times":[`).appendNumber(times.first).appendText(",").appendNumber(times.last).appendOptionalNumber(times.author).appendText("]")
 	}
 }
 
 func (s *stampDecoder) readUndoneTimes(array []byte) {
 	if array != nil {
 		tuple := s.readTuple(array)
-		s.document.AddUndoneTimes(s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime))
+		s.document.undoneTimes.addRange(timeRange{s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime), s.readOptionalNumber(tuple[2])})
 	}
 }

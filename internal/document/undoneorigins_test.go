@@ -37,7 +37,7 @@ func TestLatePatchOfAnUndonePutChangesOnlyItsLeaves(t *testing.T) {
 		undone := patchValues(t, Dot{1, 2e9}, makePatch(`{"a":{"b":7},"added":1,"c":null}`), `{"a":{"z":1},"b":"wrong","c":2,"late":0}`)
 		checkLatePatch(t, seed, original, undone)
 		drawn := mergeValues(t, drawDocument(t, seed+*seedCount))
-		drawn.origin = Origin{2e9, 1}
+		drawn.origin = Origin{time: 2e9, checksum: 1}
 		stored, err := drawn.EncodeStored(maxStoredBytes)
 		requireNoError(t, err)
 		checkLatePatch(t, seed, original, string(stored))

@@ -255,7 +255,10 @@ func (p *patcher) readBase(merged *document.Document, key []byte, live []store.E
 	if err != nil {
 		return nil, err
 	}
-	return mergeVersions(merged, winner.Value, live, readContent)
+	if unmerged, err = mergeVersions(merged, winner.Value, live, readContent); err == nil {
+		merged.RecordOriginAuthor(winner.Author)
+	}
+	return unmerged, err
 }
 
 // useDot runs before the commit, so that a write with an unknown outcome ends its writer.

@@ -70,7 +70,7 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 			value = earlier.Text
 		}
 	}
-	undone.addToDocument(&merged)
+	undone.addToDocument(&merged, r.options.Author)
 	err = d.reversion.Finish(merged.NextDot(document.Dot{}, time.Now().UnixMilli()))
 	if stamp.RestoresPut && value != nil && !bytes.Equal(value, merged.EncodeObject()) {
 		if stamp.Text = value; !utf8.Valid(value) {

@@ -71,7 +71,7 @@ func Run(ctx context.Context, table *keyvalue.Table, options Options) iter.Seq2[
 		r := &reverter{table: table, run: table.GetRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
 		r.chains, r.purges = make(map[string]writeChain), make(map[string][]keyPurge)
 		r.followedPurges, r.ancestry.bitIndexes = make(map[string]*big.Int), make(map[uint64]int)
-		r.raceGuard = table.NewRaceGuard(ctx)
+		r.raceGuard, r.firstPatchTimes = table.NewRaceGuard(ctx), make(map[string]uint64)
 		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.Running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(Result{}, err)
@@ -117,6 +117,8 @@ type reverter struct {
 	ambiguousPositions roaring64.Bitmap
 	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
 	unselectedEnd uint64
+	// firstPatchTimes has the time of the earliest selected patch of each listed key that has one.
+	firstPatchTimes map[string]uint64
 	// sharedPutCount is the part of sharedUndonePuts that is used.
 	sharedPutCount int
 	// ownReverts has the time and the hash prefix of each block in which options.Author, if it is this node, has reverted writes before Since.
@@ -291,7 +293,7 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 			return err
 		}
 	}
-	return nil
+	return r.recordPatchTimes(source, blockIndex)
 }
 
 // extendChain adds a selected write to the chain of its key, or starts a new chain if it does not supersede the last write.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/document"
+	"github.com/norvane/dagkv/internal/keyvalue"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // findRestoredOrigin replaces d.origin by that of a live version in which an earlier revert has undone it. The target is then a late patch of a reverted put.
@@ -23,8 +25,28 @@ func (d *documentReverter) findRestoredOrigin() error {
 }
 
 // Each selected put costs the decoding of a pack, and a runaway device may have written millions. A revert reads the last minUndonePuts
-// of each key, and sharedUndonePuts further ones in total.
+// of each key, and sharedUndonePuts further ones in total. It always reads those that follow a selected patch, since a late patch has that one's edits.
 const minUndonePuts, sharedUndonePuts = 8, 4096
+
+// recordPatchTimes updates firstPatchTimes from a selected block. It decodes each pack once, in the order of the log.
+func (r *reverter) recordPatchTimes(source *store.LogPack, blockIndex int) error {
+	content := &source.Blocks[blockIndex]
+	var parsed document.Document
+	for i := range content.Operations {
+		operation := &content.Operations[i]
+		patchTime := max(content.Time, operation.Time)
+		if firstTime, found := r.firstPatchTimes[string(operation.Key)]; found && firstTime <= patchTime || operation.Deleted || !r.isListed[string(operation.Key)] {
+			continue
+		}
+		if err := source.DecodeValues(); err != nil {
+			return err
+		}
+		if keyvalue.ParseStamped(&parsed, operation.Value) && parsed.IsPatched() {
+			r.firstPatchTimes[string(operation.Key)] = patchTime
+		}
+	}
+	return nil
+}
 
 // undoneWrites are the last selected puts and deletes that a revert supersedes, and the selected patches of other origins.
 type undoneWrites struct {
@@ -40,11 +62,12 @@ func (d *documentReverter) listUndoneWrites(target block.Version) (undoneWrites,
 	d.walk.Start(d.table.Store, d.key, d.live)
 	var parsed document.Document
 	undone := undoneWrites{edits: make(map[document.Origin]document.EditSet)}
-	for otherValueCount := 0; len(d.walk.Pending) > 0 && len(undone.origins)+otherValueCount < document.MaxUndoneOrigins; {
-		if len(undone.origins)+otherValueCount >= minUndonePuts {
-			if d.sharedPutCount++; d.sharedPutCount > sharedUndonePuts {
-				break
-			}
+	firstPatchTime, hasPatch := d.firstPatchTimes[string(d.key)]
+	for otherValueCount := 0; len(d.walk.Pending) > 0; {
+		nextTime := d.walk.Pending[len(d.walk.Pending)-1].Time
+		if !d.admitUndonePut(len(undone.origins)+otherValueCount) && (!hasPatch || nextTime < firstPatchTime) {
+			undone.lastUnreadTime = max(undone.lastUnreadTime, nextTime)
+			break
 		}
 		step, err := d.readVersion(d.walk.RemoveNext())
 		switch {
@@ -53,7 +76,7 @@ func (d *documentReverter) listUndoneWrites(target block.Version) (undoneWrites,
 		case !step.HasBlock || !d.isSelected(step.Author, step.WriteTime):
 			continue
 		case step.Deleted:
-			undone.origins = append(undone.origins, document.NewTombstoneOrigin(step.BlockVersion.Time))
+			undone.addOrigin(document.NewTombstoneOrigin(nextTime), nextTime)
 		case parsed.Parse(step.Value, step.BlockVersion.Time) != nil:
 			otherValueCount++
 		case d.origin.Matches(parsed.GetOrigin()):
@@ -62,20 +85,35 @@ func (d *documentReverter) listUndoneWrites(target block.Version) (undoneWrites,
 		case parsed.IsPatched():
 			undone.edits[parsed.GetOrigin()] = undone.edits[parsed.GetOrigin()].AddLastEdit(&parsed)
 		default:
-			undone.origins = append(undone.origins, parsed.GetOrigin())
+			undone.addOrigin(parsed.GetOrigin(), nextTime)
 		}
 		d.walk.AddPending(step.SupersededVersions)
 	}
-	if pending := d.walk.Pending; len(pending) > 0 {
-		// Each stored version after target is selected.
-		undone.firstUnreadTime, undone.lastUnreadTime = max(d.getSinceMillis(), target.Time+1), pending[len(pending)-1].Time
-	}
+	// Each stored version after target is selected.
+	undone.firstUnreadTime = max(d.getSinceMillis(), target.Time+1)
 	return undone, nil
 }
 
-func (u *undoneWrites) addToDocument(restored *document.Document) {
+// admitUndonePut reports whether the limits allow a further read for a key of which putCount selected puts are read.
+func (r *reverter) admitUndonePut(putCount int) bool {
+	if putCount < minUndonePuts || putCount >= document.MaxUndoneOrigins {
+		return putCount < minUndonePuts
+	}
+	r.sharedPutCount++
+	return r.sharedPutCount <= sharedUndonePuts
+}
+
+func (u *undoneWrites) addOrigin(origin document.Origin, versionTime uint64) {
+	if len(u.origins) < document.MaxUndoneOrigins {
+		u.origins = append(u.origins, origin)
+	} else {
+		u.lastUnreadTime = max(u.lastUnreadTime, versionTime)
+	}
+}
+
+func (u *undoneWrites) addToDocument(restored *document.Document, author string) {
 	restored.AddUndoneOrigins(u.origins...)
-	restored.AddUndoneTimes(u.firstUnreadTime, u.lastUnreadTime)
+	restored.AddUndoneTimes(author, u.firstUnreadTime, u.lastUnreadTime)
 	for origin, edits := range u.edits {
 		if restored.HasUndoneOrigin(origin) {
 			restored.AddUndoneEdits(edits)

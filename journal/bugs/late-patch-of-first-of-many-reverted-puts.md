@@ -10,8 +10,8 @@
 
 **Rejected.** Merging by time alone. The origin may be an offline put that nobody has reverted, whose members would vanish. So the version also stays a conflict as a whole, until a conditional patch resolves it.
 
-**Cost.** 45 B in such documents, and that conflict. A patched offline put from within the range is a conflict, where it would have won.
+**Cost.** 45 B in such documents, and that conflict.
 
-**Still open.** Selected patches of the unread puts are unknown, so a late patch that builds on one brings back its edits.
+**Later.** The range [hid an offline put](long-revert-hides-patched-offline-put.md), and [the patches before the unread puts were unknown](late-patch-revives-patch-before-many-reverted-puts.md).
 
 **Tests.** `offline_patch_brings_back_first_of_many_reverted_puts`, `TestLatePatchOfTheFirstOfManyRevertedPutsChangesOnlyItsLeaves`.
