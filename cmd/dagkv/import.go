@@ -59,11 +59,15 @@ Other formats are checked whole before anything is saved, and no number or text 
 		request.options.NeedsUniqueKeys = true
 		return nil
 	})
+	flags.BoolVar(&request.options.HasSingleHeader, "single-header", false, "take a CSV line that looks like the header of another file for a row")
 	flags.BoolVar(&request.overwrites, "overwrite", false, "also replace keys that have been patched, and rewrite unchanged values")
 	command.MarkFlagsMutuallyExclusive("previous", "overwrite")
 	format := addFormatFlag(command, importfile.FormatCSV, importfile.FormatJSON, importfile.FormatCouchDB, importfile.FormatMongoDB, importfile.FormatEtcd)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		request.path, request.options.Format = getArgument(session.arguments, 0, standardStream), *format
+		if request.options.HasSingleHeader && *format != importfile.FormatCSV {
+			return errors.New("--single-header needs --format csv")
+		}
 		load, unit := request.importLines, "operations"
 		if *format == formatCAR {
 			load, unit = request.importHistory, "blocks"

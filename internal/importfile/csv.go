@@ -69,7 +69,7 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) (err err
 	var object []byte
 	isAfterNumberedKey, candidate := false, headerCandidate{header: &header}
 	defer func() {
-		if candidate.line > 0 { // It also explains an error in a later row.
+		if candidate.isHeader() { // It also explains an error in a later row.
 			err = newOtherHeaderError(candidate.line, header.line)
 		}
 	}()
@@ -88,16 +88,18 @@ func (t keyTemplate) parseCSV(input io.Reader, emit func(record) error) (err err
 		if line, _ = reader.FieldPos(0); line <= header.line || isBlankRow(cells) {
 			continue
 		}
-		// Concatenated files repeat the header. The rows below that tell nothing about a candidate above it.
+		// Concatenated files repeat the header.
 		if slices.EqualFunc(cells, header.names, isColumnName) {
-			candidate.isFinal = candidate.line > 0
+			candidate.endSearch()
 			continue
 		}
-		isCertain, isPossible := header.classifyOtherHeader(cells, isAfterNumberedKey)
-		if candidate.addRow(cells, line, isPossible); isCertain {
-			return newOtherHeaderError(line, header.line)
+		if !t.hasSingleHeader {
+			isCertain, isPossible := header.classifyOtherHeader(cells, isAfterNumberedKey)
+			if candidate.addRow(cells, line, isPossible, isAfterNumberedKey); isCertain {
+				return newOtherHeaderError(line, header.line)
+			}
 		}
-		if totalLine = 0; slices.ContainsFunc(header.keyIndexes, func(index int) bool { return totalPattern.MatchString(cells[index]) }) {
+		if totalLine = 0; slices.ContainsFunc(header.keyIndexes, func(index int) bool { return index < len(cells) && totalPattern.MatchString(cells[index]) }) {
 			totalLine = line
 		}
 		next := record{position: line}
@@ -260,7 +262,7 @@ func (h csvHeader) isBetterThan(other csvHeader) bool {
 
 // classifyOtherHeader reports isCertain if cells has the names of the key's columns in their places, or has those and most other names in any order
 // and letter case, or has them after the byte order mark of a concatenated file. Without further evidence, a row that has only
-// those names and no digit in its key isPossible if they are exact and no cell starts with a digit, or if isAfterNumberedKey.
+// those names and no digit in its key isPossible if no cell starts with a digit, or if isAfterNumberedKey.
 func (h csvHeader) classifyOtherHeader(cells []string, isAfterNumberedKey bool) (isCertain, isPossible bool) {
 	if !slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index >= len(cells) || !isColumnName(cells[index], h.names[index]) }) {
 		return true, false
@@ -283,11 +285,8 @@ func (h csvHeader) classifyOtherHeader(cells []string, isAfterNumberedKey bool) 
 	if slices.ContainsFunc(h.keyIndexes, func(index int) bool { return index < len(cells) && hasDigit(cells[index]) }) {
 		return false, false
 	}
-	lacksExactName := func(index int) bool {
-		return !slices.ContainsFunc(cells, func(cell string) bool { return isColumnName(cell, h.names[index]) })
-	}
 	startsWithDigit := func(cell string) bool { return cell != "" && hasDigit(cell[:1]) }
-	return false, isAfterNumberedKey || !slices.ContainsFunc(h.keyIndexes, lacksExactName) && !slices.ContainsFunc(cells, startsWithDigit)
+	return false, isAfterNumberedKey || !slices.ContainsFunc(cells, startsWithDigit)
 }
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }

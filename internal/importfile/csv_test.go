@@ -70,6 +70,35 @@ func TestCSVCellMayHaveTheNameOfTheKeyInAColumnWithRepeats(t *testing.T) {
 	})
 }
 
+func TestCSVTakesARowForAHeaderOnlyAboveNewKeys(t *testing.T) {
+	for _, input := range []string{
+		"id,role\nana,admin\nben,id",
+		"id,role\nana,admin\nben,id\ncleo,admin",
+		"id,role\nana,admin\nben,id\ncleo,guest\ndan,id",
+		"id,role\nben,id\ncleo,guest\ndan,admin\neva,guest",
+		"id,state\nana,AL\nben,ID\ncleo,TX",
+		"id,state,home\nana,AL,TX\nben,ID,TX\ncleo,TX,ID\ndan,UT,AL",
+	} {
+		if _, lines, err := convertText(t, strings.NewReader(input), csvOptions); err != nil || len(lines) != strings.Count(input, "\n") {
+			t.Errorf("%q gave %d rows and the error %v, expected all rows", input, len(lines), err)
+		}
+	}
+	singleHeader := csvOptions
+	singleHeader.HasSingleHeader = true
+	for _, input := range []string{
+		"id,role\nana,admin\nben,id\ncleo,guest",
+		"id,status\nana,active\nregion,ID\nsouth,ben",
+		"id,status\nana,active\nid,closed",
+	} {
+		checkRefusals(t, csvOptions, map[string]string{input: "--single-header"})
+		if _, lines, err := convertText(t, strings.NewReader(input), singleHeader); err != nil || len(lines) != strings.Count(input, "\n") {
+			t.Errorf("%q gave %d rows and the error %v with HasSingleHeader, expected all rows", input, len(lines), err)
+		}
+	}
+	singleHeader.KeyTemplate = "o/{role}"
+	checkRefusals(t, singleHeader, map[string]string{"id,role\nana": "the row has 1 cells"})
+}
+
 func TestConvertedLinesHaveTheNumbersOfTheRows(t *testing.T) {
 	_, lines, err := convertText(t, strings.NewReader("id,note\n1,\"a\nb\"\n\n2,c\n2,c\n3,d\n"), csvOptions)
 	if expected := []int{2, 5, 6, 7}; err != nil || !slices.Equal(lines, expected) {

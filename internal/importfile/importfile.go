@@ -31,6 +31,8 @@ type Options struct {
 	Encoding string
 	// NeedsUniqueKeys refuses two operations on one key in every format, as Spool.CompareWithPrevious requires.
 	NeedsUniqueKeys bool
+	// HasSingleHeader says that no CSV row is the header of a concatenated file with other columns.
+	HasSingleHeader bool
 }
 
 // record is one operation of a file.
@@ -77,6 +79,7 @@ func (o Options) selectParser() (parser, error) {
 	case err != nil:
 		return nil, err
 	case o.Format == FormatCSV:
+		template.hasSingleHeader = o.HasSingleHeader
 		return template.parseCSV, nil
 	case o.Format == FormatJSON || o.Format == FormatJSONLines:
 		return template.parseObjects, nil
@@ -109,9 +112,12 @@ func Convert(input io.Reader, options Options) (*Spool, error) {
 		next.mayRepeat = next.mayRepeat && !options.NeedsUniqueKeys
 		return spool.add(next)
 	})
-	if err == nil {
+	switch {
+	case err == nil:
 		err = cmp.Or(spool.lines.flush(), spool.checkKeys(options.GetPositionUnit()))
-	} else if hint != "" && spool.lineCount == 0 {
+	case errors.Is(err, errOtherHeader):
+		err = fmt.Errorf("%w, or pass --single-header if that line is a row", err)
+	case hint != "" && spool.lineCount == 0:
 		err = fmt.Errorf("%w; %s", err, hint)
 	}
 	if err != nil {

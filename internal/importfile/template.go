@@ -13,6 +13,8 @@ type keyTemplate struct {
 	// subject is what needs the names, in an error.
 	subject         string
 	literals, names []string
+	// hasSingleHeader is Options.HasSingleHeader.
+	hasSingleHeader bool
 }
 
 func parseKeyTemplate(text string) (keyTemplate, error) {
