@@ -17,7 +17,7 @@ func (s *Session) sendLostVersions() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A release without layers skips the message.
-	if !s.hasCapability(wire.CapabilityLayers) && r.store.View().Purges.Exist() {
+	if !s.hasCapability(wire.CapabilityLayers) && (r.store.View().Purges.Exist() || r.config.TombstoneRetention > 0) {
 		return errors.New("the peer needs an upgrade, since its release would take the versions that damage has removed from this state for purged")
 	}
 	for part := range slices.Chunk(hashes, wire.MaxLostVersions) {

@@ -114,6 +114,20 @@ func TestEarlierReleaseGetsNoStateWithLostVersionsAndPurges(t *testing.T) {
 	}
 }
 
+func TestEarlierReleaseGetsNoLostStateFromARelayThatWillPurge(t *testing.T) {
+	t.Parallel()
+	_, relay := startLostVersion(t, true)
+	relay.config.TombstoneRetention = time.Hour
+	relay.pruneLog()
+	earlier := relay.network.addNode("earlier", false)
+	earlier.omitLostVersions()
+	link := relay.network.connect(earlier, relay)
+	relay.network.maintainUntil(time.Minute, "the relay refuses its state", func() bool { return link.countSent(&wire.SnapshotRefused{}) > 0 })
+	if earlier.hasKey("other") {
+		t.Error("the earlier release has the state, expected none")
+	}
+}
+
 func TestKnownFaultEarlierReleasePassesOnALossAsAPurge(t *testing.T) {
 	t.Parallel()
 	holder, loser := startLostVersion(t, false)
