@@ -13,6 +13,11 @@ Two such sizes above that sum block the handler for good. Missing bases are freq
 
 **Ruled out by reading.** The accounting of the session's queue, nested read slots, the lock of the parsed models, and the back pressure of the memtable, which would have stopped later checkpoints too.
 
+**A second audit** found no other cause. The tablet served reads, writes and its status, so the locks of the store and of the replica were free.
+That leaves the waits of a session: its queue, the decoding budget, the read-ahead of bases, and the work lock of the layers. Each one's holder ends without the waiter.
+A throwaway build with a lock-order detector then ran a relay and 12 tablets in one process, with random cuts and local writes: 470 installations and 174 missing bases in 5 minutes.
+No tablet stalled. The only report was the lock that the value cache passes to its loader, which is no inversion. A fault as rare as this one would probably have escaped that run.
+
 **Cost.** None.
 
-**Tests.** `TestCompactPayloadsHaveNoRawSize` shows the false sizes. No test shows the stall. It did not recur in four later runs of that scenario, or at full size.
+**Tests.** `TestCompactPayloadsHaveNoRawSize` shows the false sizes. `TestPackThatAwaitsValuesHoldsNoMemoryOfLaterPacks` gives a pack such a reservation, and blocks without the fix. The stall did not recur in four later runs of that scenario, or at full size.
