@@ -6,6 +6,7 @@ package download
 import (
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/backoff"
@@ -20,6 +21,8 @@ const (
 	MaxRetryDelay = backoff.MaxConvergenceDelay
 	// refusalTimeout is how long a tablet with chunks waits out refusals. It then fetches blocks, which repeat those chunks.
 	refusalTimeout = backoff.MaxConvergenceDelay
+	// maxFailedNames limits Client.failedNames.
+	maxFailedNames = 64
 )
 
 var retryPolicy = backoff.Policy{Min: 400 * time.Millisecond, Max: MaxRetryDelay}
@@ -154,6 +157,8 @@ type Client struct {
 	deferredSince time.Time
 	// failures are those of the local disk, and malformed chunks.
 	failures backoff.Backoff
+	// failedNames are the peers whose state has failed since it was last installed, ordered by their latest failure.
+	failedNames []string
 	// measured is the peer senderName, and chosenName the last choice of selector.
 	selector   selection.Selector
 	measured   selection.Sender
@@ -183,6 +188,9 @@ func (c *Client) GetLastContact() time.Time { return c.senderHeardAt }
 
 // IsDue is false during the backoff after RecordFailure.
 func (c *Client) IsDue(now time.Time) bool { return c.failures.IsDue(now) }
+
+// GetFailureRank returns 0 unless the state of the peer name has failed, and otherwise a number that is highest for the latest failure.
+func (c *Client) GetFailureRank(name string) int { return 1 + slices.Index(c.failedNames, name) }
 
 // AwaitsSender reports whether the sender's connection has ended within SenderReturnTimeout.
 func (c *Client) AwaitsSender(now time.Time) bool {
@@ -306,7 +314,9 @@ func (c *Client) FinishWork(now time.Time, next Step) {
 // RecordKeys ends the sender's backoff. Only keys do: a sender that cannot read a value still sends its context.
 func (c *Client) RecordKeys() {
 	c.refusedSince = time.Time{}
-	c.sender.GetRefusals().backoff.Reset()
+	if c.sender.GetRefusals().backoff.Reset(); c.GetFailureRank(c.senderName) == 0 {
+		c.failures.Reset() // The failures were those of other peers.
+	}
 }
 
 // HandleRefusal takes a peer's refusal of the open request. It reports false if there is none.
@@ -335,7 +345,13 @@ func (c *Client) RejectSender(now time.Time) {
 // RecordFailure leaves the sender, and delays the next attempt with any peer.
 func (c *Client) RecordFailure(now time.Time) {
 	c.failures.RecordFailure(now, retryPolicy)
+	c.removeFailedSender()
+	c.failedNames = append(c.failedNames[max(0, len(c.failedNames)+1-maxFailedNames):], c.senderName)
 	c.Leave()
+}
+
+func (c *Client) removeFailedSender() {
+	c.failedNames = slices.DeleteFunc(c.failedNames, func(name string) bool { return name == c.senderName })
 }
 
 // Leave releases the sender's view, and lets blocks be fetched until a peer is chosen again. The chunks are the host's, and stay.
@@ -360,6 +376,7 @@ func (c *Client) PostponeInstallation() { c.step = StepDraining }
 
 // Finish follows an installation.
 func (c *Client) Finish() {
+	c.removeFailedSender()
 	c.Leave()
 	c.ResetBackoffs()
 	c.selector, c.chosenName, c.pauses = selection.Selector{}, "", pauseBackoff{}

@@ -16,7 +16,7 @@ import (
 // A relay takes one state at a time. Peers with unrelated holes would wait for each other's whole transfer, or replace each other's chunks.
 // So they get time slices, and each has a download directory of its own. A download that waits is closed, and resumes as after a restart.
 const (
-	// firstSliceDelay is how long a sender keeps a peer waiting that has no download yet, and laterSliceDelay one that has.
+	// firstSliceDelay is how long a sender keeps a peer waiting that has no download yet, and laterSliceDelay one that has, or whose state has failed.
 	firstSliceDelay = download.MeasurementPeriod
 	laterSliceDelay = 2 * firstSliceDelay
 	// maxSuspendedDownloads limits downloadSlices.suspended. A further peer waits until one of them ends.
@@ -112,12 +112,18 @@ func (s *Session) findSuspendedDownload() int {
 }
 
 // precedesForState orders the peers whose state is needed: those without a download, relays first, and then by the start of their wait.
+// Those whose state has failed come last, and in turn.
 func (s *Session) precedesForState(other *Session) bool {
+	if rank, otherRank := s.getFailureRank(), other.getFailureRank(); rank != otherRank {
+		return rank < otherRank
+	}
 	if index, otherIndex := s.findSuspendedDownload(), other.findSuspendedDownload(); index != otherIndex {
 		return index < otherIndex
 	}
 	return s.peer.IsRelay && !other.peer.IsRelay
 }
+
+func (s *Session) getFailureRank() int { return s.replica.snapshotClient.GetFailureRank(s.peer.Name) }
 
 // reviewSlice ends the time slice of a relay's sender if a peer with an unrelated hole waits, and reports whether it has.
 // A verification gives way to any needed state, and starts again later.
@@ -131,7 +137,7 @@ func (r *Replica) reviewSlice(now time.Time) (hasEnded bool) {
 		if len(s.gaps.pruned)+len(s.gaps.reported) == 0 || s.snapshot.refusals.HasFailed() || s.isSnapshotSender() {
 			continue
 		}
-		isDue := len(f.suspended) < maxSuspendedDownloads
+		isDue := len(f.suspended) < maxSuspendedDownloads && (s.getFailureRank() == 0 || elapsed >= laterSliceDelay)
 		if s.findSuspendedDownload() >= 0 {
 			isDue = elapsed >= laterSliceDelay
 		}

@@ -195,6 +195,26 @@ func TestSuspendedDownloadDoesNotResumeWithAnUnsavedTarget(t *testing.T) {
 	f.waitForKey(5*time.Minute, "first/19999")
 }
 
+// The relay cannot start a second download, so that fails until the first has ended. The state of the first takes about 100 s alone.
+func TestFailingStateDoesNotStarveASuspendedDownload(t *testing.T) {
+	t.Parallel()
+	f := newStateUploadFleet(t)
+	f.relay.close()
+	f.relay.fs = errorfs.Wrap(f.relay.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpMkdirAll && operation.Path == "transfers/snapshot-1" {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	f.relay.open()
+	f.startUpload(f.addPrunedTablet("first", 20000), 50)
+	f.runUploadsUntil(time.Minute, "a chunk arrives", func() bool { return hasChunks(f.relay.Status(0)) })
+	f.startUpload(f.addPrunedTablet("failing", 10), 0)
+	f.runUploadsUntil(time.Minute, "the first download is suspended", func() bool { return len(f.relay.snapshotFiles.suspended) > 0 })
+	f.waitForKey(2*backoff.ConvergenceTime, "first/19999")
+	f.waitForKey(backoff.ConvergenceTime, "failing/9")
+}
+
 // measureWriteDelay returns the longest time that a write of another tablet takes to the relay, until holds is true.
 func (f *stateUploadFleet) measureWriteDelay(holds func() bool) (maxDelay time.Duration) {
 	f.t.Helper()
