@@ -18,6 +18,8 @@ const (
 	stepKeyCount = 4096
 	// Attachments have lower priorities. The merge starts with the models.
 	layerPriority, modelPriority = 100, 101
+	// requestedValueBytes is about what a work order takes in the reply to a wire.ContentRequest.
+	requestedValueBytes = 256
 )
 
 // transfer is the running part of a plan: its open downloads, and the installation that reads them. It is not safe for concurrent use.
@@ -141,9 +143,27 @@ func (t *transfer) readHeaders() error {
 		t.headers = append(t.headers, new(file.Header))
 	}
 	first, err := findFirstLayer(t.client.config.Store, t.headers)
+	if err == nil && t.needsEarlierLayers(first) {
+		return nil
+	}
 	t.closeLayers(t.layers[:first])
 	t.plan, t.layers, t.headers = t.plan[first:], t.layers[first:], t.headers[first:]
 	return err
+}
+
+// needsEarlierLayers reports whether a plan from the empty state should keep the layers before index first, although the store has merged them.
+// Each block after that cut may have superseded the base of an edit. Those layers have the bases, and a relay would encode each value for this tablet alone.
+func (t *transfer) needsEarlierLayers(first int) bool {
+	destination := t.client.config.Store
+	var remainingBytes int64
+	for i, layer := range t.plan[:first] {
+		if destination.HoldsLayerFile(layer.File.String()) {
+			return false // A file is adopted only once.
+		}
+		remainingBytes += layer.File.Size - t.layers[i].GetStatus().ReceivedBytes
+	}
+	laterBlockCount := int64(destination.View().BlockCount) - int64(t.headers[first].FromBlockCount)
+	return len(t.headers[0].From) == 0 && laterBlockCount*requestedValueBytes > remainingBytes
 }
 
 func (t *transfer) readModel(ref files.Ref) ([]byte, error) {
