@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -8,6 +9,9 @@ import (
 // by a power of alignmentRatio. A relay then encodes a block once per size, whatever its tablets' positions and size limits.
 // See journal/shared-backlog-packs.md.
 const alignmentRatio = 4
+
+// maxReuseDivisor limits how much shorter than a new pack an encoded one may be to replace it.
+const maxReuseDivisor = 2 * alignmentRatio
 
 // selectCompactPositions returns the start of pending that the next compact pack should have.
 // push is the range that all followers get together, or empty.
@@ -24,6 +28,16 @@ func (s *segmentSet) selectCompactPositions(pending []store.Range, push store.Ra
 		return positions
 	}
 	return clipAligned(positions, packBlocks/alignmentRatio)
+}
+
+// preferEncodedPositions replaces positions, which start the pending ones, with those of a pack that another peer has been sent.
+// A tablet that has missed some pushes then gets those. It does not take a much shorter pack, which has more bytes per block.
+func (d *Sender) preferEncodedPositions(positions []store.Range, dictionary *pack.Dictionary) []store.Range {
+	encoded := d.server.cache.findLongestCompact(d.fetch.packer.pending[0], dictionary, d.GetSizeLimit())
+	if encoded.Len()*maxReuseDivisor < countPositions(positions) {
+		return positions
+	}
+	return []store.Range{encoded}
 }
 
 // shortenPositions returns an aligned start of positions that has fewer than blockCount blocks, which must be at least 2.

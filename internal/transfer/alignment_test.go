@@ -57,6 +57,22 @@ func TestBacklogIsEncodedOncePerPackSize(t *testing.T) {
 	}
 }
 
+func TestCatchUpReusesThePacksOfMissedPushes(t *testing.T) {
+	const pushBlocks, pushCount = 40, 20
+	relay, missed := newTestServer(t), store.Range{First: 300, End: 300 + pushBlocks*pushCount}
+	relay.writeWorkload(workload.GenerateOrders(1, int(missed.End), 200))
+	for first := missed.First; first < missed.End; first += pushBlocks {
+		relay.newBacklogSender(store.Range{First: first, End: first + pushBlocks}).sendNextPack(t)
+	}
+	encodedCount := relay.CountCompactPacks()
+	for d := relay.newBacklogSender(missed); len(d.fetch.packer.pending) > 0; {
+		d.sendNextPack(t)
+	}
+	if count := relay.CountCompactPacks(); encodedCount != pushCount || count != encodedCount {
+		t.Errorf("%d packs were encoded for the pushes and %d for the catch-up, expected %d and 0", encodedCount, count-encodedCount, pushCount)
+	}
+}
+
 func TestCachedPackNeedsNoBulkSlot(t *testing.T) {
 	relay, backlog := newTestServer(t), store.Range{First: 300, End: 2048}
 	relay.writeWorkload(workload.GenerateOrders(1, int(backlog.End), 200))

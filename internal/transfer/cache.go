@@ -24,6 +24,8 @@ const (
 	// A relay also shares its backlog. A tablet shares only its latest pushes.
 	maxRelayPackCount  = 2048
 	maxTabletPackCount = 32
+	// maxCompactEnds limits cachedPack.compactEnds.
+	maxCompactEnds = 8
 )
 
 // packCache encodes a range of the log once for all peers: a push for its
@@ -70,6 +72,8 @@ type cachedPack struct {
 	segment    *segment
 	referenced *pack.Referenced
 	size       int
+	// compactEnds belongs to a compact key whose positions are empty. It has the ends of the latest packs that start there. packLRU.mutex guards it.
+	compactEnds []uint64
 }
 
 func newPackLRU(isRelay bool) *packLRU {
@@ -91,6 +95,44 @@ func (c *packCache) getEntry(key packKey) *cachedPack {
 		c.entries.Add(ownedKey{c, key}, entry)
 	}
 	return entry
+}
+
+func makeCompactKey(positions store.Range, dictionary *pack.Dictionary) packKey {
+	key := packKey{positions: positions, isCompact: true}
+	if dictionary != nil {
+		key.dictionaryID = dictionary.ID
+	}
+	return key
+}
+
+// listCompact makes the encoded pack of key a candidate of findLongestCompact.
+func (c *packCache) listCompact(key packKey) {
+	end := key.positions.End
+	key.positions.End = key.positions.First
+	start := c.getEntry(key)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	start.compactEnds = append(start.compactEnds[max(0, len(start.compactEnds)+1-maxCompactEnds):], end)
+}
+
+// findLongestCompact returns the longest start of positions that has an encoded compact pack within sizeLimit, or an empty range.
+func (c *packCache) findLongestCompact(positions store.Range, dictionary *pack.Dictionary, sizeLimit int) store.Range {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	longest := store.Range{First: positions.First, End: positions.First}
+	key := ownedKey{c, makeCompactKey(longest, dictionary)}
+	start, found := c.entries.Get(key)
+	if !found {
+		return longest
+	}
+	for _, end := range start.compactEnds {
+		key.positions.End = end
+		// An entry without a size is still being encoded.
+		if entry, found := c.entries.Peek(key); found && entry.size > 0 && end > longest.End && end <= positions.End && entry.compact.fits(sizeLimit) {
+			longest.End = end
+		}
+	}
+	return longest
 }
 
 // addSize counts an entry that has been built, and evicts the least recently used ones above maxCacheBytes.

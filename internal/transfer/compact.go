@@ -169,6 +169,7 @@ func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []bl
 	}
 	stream := &d.compact
 	dictionary, isHeld := d.selectDictionary(heldDictionaries)
+	positions = d.preferEncodedPositions(positions, dictionary)
 	p, isReady := d.getCompactPack(g, positions, dictionary)
 	for p.Compact != nil && !p.fits(d.GetSizeLimit()) {
 		positions = s.segments.shortenPositions(positions, uint64(p.table.Len()))
@@ -219,13 +220,14 @@ func (d *Sender) getCompactPack(g *segment, positions []store.Range, dictionary 
 		isReady = d.runThrottled(lag, nil, func() { p = s.buildCompactPack(g, positions, dictionary) })
 		return p, isReady
 	}
-	key := packKey{positions: positions[0], isCompact: true, dictionaryID: cmp.Or(dictionary, new(pack.Dictionary)).ID}
+	key := makeCompactKey(positions[0], dictionary)
 	entry := s.cache.getEntry(key)
 	encode := func() {
 		entry.once.Do(func() {
 			close(entry.started)
 			if entry.compact = s.buildCompactPack(g, positions, dictionary); entry.compact.Compact != nil {
 				s.cache.addSize(key, entry, len(entry.compact.Payload)+len(entry.compact.table.Table)*tableEntryBytes)
+				s.cache.listCompact(key)
 			}
 		})
 	}
