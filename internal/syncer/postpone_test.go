@@ -48,3 +48,36 @@ func TestMaintenanceWaitsForACatchUpWithinItsLimits(t *testing.T) {
 	expectPostponed(time.Second, true, "far behind again")
 	expectPostponed(store.MaxPostponement, false, "behind for too long")
 }
+
+// A restart renews the postponement, which applies to neither an erasure nor a log that is well over its budget.
+func TestPostponementDelaysNeitherErasureNorPruning(t *testing.T) {
+	t.Parallel()
+	for _, hasRetentionAge := range []bool{true, false} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		relay.write("old", minPostponingBlocks)
+		tablet.copyLog(relay)
+		network.connect(tablet, relay)
+		network.runUntil(time.Minute, "the relay has confirmed the log", func() bool { return tablet.store.View().Replication.ReplicatedEnd > minPostponingBlocks })
+		_, err := tablet.store.EndLogFile()
+		requireNoError(t, err)
+		tablet.close()
+		tablet.open()
+		if tablet.config.RetentionBytes = 1 << 10; hasRetentionAge {
+			tablet.setRetentionAge()
+		}
+		tablet.addEnd(Peer{Name: "peer"}).receive(makeGreeting("peer", 3*minPostponingBlocks, false, makeUnknownRef(1))...)
+		for range 20 {
+			network.now = network.now.Add(time.Second)
+			for more := true; more; {
+				if more = tablet.Maintain(t.Context(), network.now); !tablet.store.IsMaintenancePostponed() {
+					t.Fatal("maintenance is not postponed")
+				}
+				requireNoError(t, tablet.store.Sync())
+			}
+		}
+		if tablet.store.View().GetPrunedEnd() < minPostponingBlocks/2 || hasRetentionAge && tablet.GetErasureSchedule().ErasedEnd == 0 {
+			t.Errorf("hasRetentionAge %t: the tablet has pruned %d blocks, expected most of them, and any erasure", hasRetentionAge, tablet.store.View().GetPrunedEnd())
+		}
+	}
+}
