@@ -57,7 +57,7 @@ func (s *Session) sendIdentified(refs, witness []block.Ref) {
 }
 
 // handlePruned runs without Replica.mutex. The count of a dot may be a clone's, so the peer's heads must be merged too.
-// Under constant writes they are in flight, and the message then counts when the next probe repeats it.
+// Under constant writes they are in flight, so markIdentified follows each later pack too.
 func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
 	var ids []block.ID
@@ -68,24 +68,38 @@ func (s *Session) handlePruned(m *wire.Pruned) error {
 			}
 		}
 	}
-	isUnproved := func(head block.Ref) bool { return !r.isMergedByHash(head) }
-	for _, identified := range []*wire.Pruned{s.gaps.identified, m} {
-		if identified == nil || slices.ContainsFunc(identified.Witness, isUnproved) {
-			continue
-		}
-		for _, ref := range identified.Refs {
-			if r.isInHole(ref) {
-				ids = append(ids, ref.ID)
-			}
+	provenIDs, isProven := r.selectIdentified(m)
+	err := s.markIdentified(append(ids, provenIDs...))
+	if !isProven && len(m.Refs) > 0 && !m.Refs[0].Dot.IsLegacy() {
+		s.gaps.identified = m
+	}
+	return err
+}
+
+// selectIdentified returns the blocks of m that are in a hole, if its witness is merged.
+func (r *Replica) selectIdentified(m *wire.Pruned) (ids []block.ID, isProven bool) {
+	if slices.ContainsFunc(m.Witness, func(head block.Ref) bool { return !r.isMergedByHash(head) }) {
+		return nil, false
+	}
+	for _, ref := range m.Refs {
+		if r.isInHole(ref) {
+			ids = append(ids, ref.ID)
 		}
 	}
-	if len(m.Refs) > 0 && !m.Refs[0].Dot.IsLegacy() {
-		s.gaps.identified = m
+	return ids, true
+}
+
+// markIdentified records ids as pruned, and the blocks of gapState.identified once its witness is merged. It runs in Handle, without Replica.mutex.
+func (s *Session) markIdentified(ids []block.ID) error {
+	if s.gaps.identified != nil {
+		if provenIDs, isProven := s.replica.selectIdentified(s.gaps.identified); isProven {
+			ids, s.gaps.identified = append(ids, provenIDs...), nil
+		}
 	}
 	if len(ids) == 0 {
 		return nil
 	}
-	return r.store.MarkPruned(ids)
+	return s.replica.store.MarkPruned(ids)
 }
 
 func (r *Replica) isMergedByHash(ref block.Ref) bool {

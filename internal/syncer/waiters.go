@@ -20,11 +20,17 @@ type blockWaiter struct {
 // is nil, onRelayed is called once if a query proves the copy for which WaitForRelay waits, and must not block. cancel ends both.
 func (r *Replica) AwaitBlock(ref block.Ref, onRelayed func()) (cancel func()) {
 	waiter := &blockWaiter{ref, onRelayed}
+	// A periodic check of a relay visits all its sessions, so requests do not advance it.
+	isUrgent := ref.Dot.IsLegacy() && onRelayed == nil && !r.config.IsRelay && r.store.View().Horizon.End > 0 && !r.isMerged(ref)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.waiters = append(r.waiters, waiter)
 	if ref.Dot.IsLegacy() && onRelayed == nil {
 		r.gaps.nextCheck = time.Time{}
+	}
+	if isUrgent {
+		r.nextCheck = time.Time{}
+		sendSignal(r.tickRequests)
 	}
 	return func() {
 		r.mutex.Lock()

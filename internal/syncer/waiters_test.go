@@ -25,3 +25,26 @@ func TestOtherWaitersDoNotKeepABlockFromTheHorizonCheck(t *testing.T) {
 		t.Fatal("a canceled wait is still listed")
 	}
 }
+
+// Under constant writes, the heads in the relay's answer arrive with its next push.
+func TestPrunedBlockIsIdentifiedWithinTwoPushes(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("old", 100)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	network.connect(tablet, relay)
+	network.runFor(2 * time.Second)
+	for position := uint64(1); position <= 10; position++ {
+		link, err := relay.store.ReadLink(position)
+		requireNoError(t, err)
+		ref, timeout := block.Ref{ID: link.Hash.ID()}, 2*tabletPushInterval+5*stepInterval
+		cancel := tablet.AwaitBlock(ref, nil)
+		network.runUntil(timeout, "the tablet has identified the block", func() bool {
+			relay.write("live", 1)
+			return tablet.isMergedByHash(ref)
+		})
+		cancel()
+	}
+}
