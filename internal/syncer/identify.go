@@ -17,6 +17,7 @@ func (s *Session) identifyBlocks(refs []block.Ref) {
 	log := s.replica.store
 	var dotted, dotless []block.Ref
 	var dotlessPositions []uint64
+	var dottedEnd uint64
 	for _, ref := range refs {
 		if !ref.Dot.IsLegacy() {
 			continue
@@ -36,15 +37,26 @@ func (s *Session) identifyBlocks(refs []block.Ref) {
 		if ref.Dot.IsLegacy() {
 			dotless, dotlessPositions = append(dotless, ref), append(dotlessPositions, position)
 		} else {
-			dotted = append(dotted, ref)
+			dotted, dottedEnd = append(dotted, ref), max(dottedEnd, position+1)
 		}
 	}
 	if len(dotless) > 0 {
 		s.sendIdentified(dotless, log.FindDotlessWitness(dotlessPositions))
 	}
 	if len(dotted) > 0 {
-		s.sendIdentified(dotted, store.ListRefs(log.View().Heads))
+		s.sendIdentified(dotted, store.ListRefs(s.selectWitness(dottedEnd)))
 	}
+}
+
+// selectWitness returns heads above the blocks below log position end. It prefers those of the last push, which the peer has. It takes the mutex itself.
+func (s *Session) selectWitness(end uint64) []store.Head {
+	r := s.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if pacer := r.getPacer(s); end <= pacer.end {
+		return pacer.heads
+	}
+	return r.store.View().Heads
 }
 
 func (s *Session) sendIdentified(refs, witness []block.Ref) {
@@ -57,7 +69,7 @@ func (s *Session) sendIdentified(refs, witness []block.Ref) {
 }
 
 // handlePruned runs without Replica.mutex. The count of a dot may be a clone's, so the peer's heads must be merged too.
-// Under constant writes they are in flight, so markIdentified follows each later pack too.
+// They may be in flight, so markIdentified follows each later pack too.
 func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
 	var ids []block.ID

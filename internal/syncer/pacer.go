@@ -88,7 +88,9 @@ type pacer struct {
 	// hasFanOut raises the interval to fanOutPushInterval.
 	hasFanOut bool
 	end       uint64
-	next      time.Time
+	// heads are those of the log up to end.
+	heads []store.Head
+	next  time.Time
 	// isPostponed holds while the next push waits for uploads, and wasPostponed if the last one did.
 	isPostponed, wasPostponed bool
 	// boundaries are the ends of the latest pushes, ascending. droppedCount earlier ones precede them.
@@ -167,6 +169,7 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 			p.isPostponed = true
 		case !now.Before(due):
 			p.hasFanOut = p == &r.pacers.relay && view.End-p.end >= minBatchBlocks && r.countRelaySubscribers() >= minFanOut
+			p.heads = view.Heads
 			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {
 				if r.config.IsRelay && !s.peer.IsRelay && r.getPacer(s) == p && (s.isMetered() || s.isSparse(now) && s.sender.HasLiveBlocks(view.End)) {

@@ -26,8 +26,8 @@ func TestOtherWaitersDoNotKeepABlockFromTheHorizonCheck(t *testing.T) {
 	}
 }
 
-// Under constant writes, the heads in the relay's answer arrive with its next push.
-func TestPrunedBlockIsIdentifiedWithinTwoPushes(t *testing.T) {
+// Under constant writes, the relay's newest heads wait for its next push. Only an answer that travels with a push awaits another.
+func TestPrunedBlockIsIdentifiedInOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -36,15 +36,22 @@ func TestPrunedBlockIsIdentifiedWithinTwoPushes(t *testing.T) {
 	tablet.pruneLog()
 	network.connect(tablet, relay)
 	network.runFor(2 * time.Second)
-	for position := uint64(1); position <= 10; position++ {
+	const waitCount = 10
+	delayedCount := 0
+	for position := uint64(1); position <= waitCount; position++ {
 		link, err := relay.store.ReadLink(position)
 		requireNoError(t, err)
-		ref, timeout := block.Ref{ID: link.Hash.ID()}, 2*tabletPushInterval+5*stepInterval
+		ref, deadline := block.Ref{ID: link.Hash.ID()}, network.now.Add(5*stepInterval)
 		cancel := tablet.AwaitBlock(ref, nil)
-		network.runUntil(timeout, "the tablet has identified the block", func() bool {
+		network.runUntil(2*tabletPushInterval, "the tablet has identified the block", func() bool {
 			relay.write("live", 1)
 			return tablet.isMergedByHash(ref)
 		})
-		cancel()
+		if cancel(); network.now.After(deadline) {
+			delayedCount++
+		}
+	}
+	if delayedCount > waitCount/3 {
+		t.Errorf("%d of %d waits took over one round trip, expected at most a third", delayedCount, waitCount)
 	}
 }
