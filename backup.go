@@ -126,7 +126,9 @@ func (n *Node) startBackup(ctx context.Context) (backup *store.Backup, err error
 			return err
 		}
 		_ = n.gate.Replica.SaveDevices() // A disk that refuses this must still give its backup, with rows that are a few seconds older.
-		if backup, err = n.gate.Store.StartCheckedBackup(ctx); err != nil {
+		if backup, err = n.gate.Store.StartCheckedBackup(ctx); errors.Is(err, ErrDamaged) {
+			return fmt.Errorf(`%w; connect a peer for the repair, or save the intact values with "dagkv export FILE"`, err)
+		} else if err != nil {
 			return err
 		}
 		if n.isRelay() {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -91,5 +92,23 @@ func TestRestoreAcceptsOnlyPaddingAfterAGzipStream(t *testing.T) {
 		if err := dagkv.Restore(t.TempDir(), bytes.NewReader(slices.Concat(test.parts...))); !errors.Is(err, test.expected) {
 			t.Errorf("%s: Restore = %v, expected %v", name, err, test.expected)
 		}
+	}
+}
+
+func TestDamagedNodeWithoutAPeerRefusesBackupsAndNamesTheKey(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet, value := fleet.openReady("tablet", identity.RoleTablet, relay), makeRandomBytes(7, 100_000)
+	requireNoError(t, errors.Join(relay.WaitForBlock(newTestContext(t), putValue(t, tablet, "photo", string(value)).Block), tablet.Close()))
+	putValue(t, relay, "state", "open")
+	fleet.damageLog("relay", value[100:], 10)
+	if err := relay.Backup(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrDamaged) || !strings.Contains(err.Error(), "dagkv export") {
+		t.Fatalf("Backup = %v, expected ErrDamaged with the command that saves the intact values", err)
+	}
+	if _, err, _ := pullSequence(t, relay.Scan(t.Context(), dagkv.ScanOptions{}))(); !errors.Is(err, dagkv.ErrDamaged) || !strings.Contains(err.Error(), `key "photo"`) {
+		t.Fatalf("Scan = %v, expected ErrDamaged with the key", err)
+	}
+	if record, err, _ := pullSequence(t, relay.Scan(t.Context(), dagkv.ScanOptions{StartAfter: "photo"}))(); err != nil || string(record.Value) != "open" {
+		t.Fatalf("the scan after the damaged key gives %q, %v, expected open", record.Value, err)
 	}
 }

@@ -3,7 +3,6 @@ package dagkv_test
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"testing"
@@ -14,19 +13,6 @@ import (
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
-
-func TestKnownFaultDamagedNodeWithoutAPeerRefusesBackups(t *testing.T) {
-	fleet := newTestFleet(t)
-	relay := fleet.openReady("relay", identity.RoleRelay)
-	tablet, value := fleet.openReady("tablet", identity.RoleTablet, relay), makeRandomBytes(7, 1000)
-	requireNoError(t, errors.Join(relay.WaitForBlock(newTestContext(t), putValue(t, tablet, "photo", string(value)).Block), tablet.Close()))
-	fleet.damageLog("relay", value[100:], 10)
-	err := relay.Backup(t.Context(), io.Discard)
-	if !errors.Is(err, dagkv.ErrDamaged) {
-		requireNoError(t, err)
-	}
-	knownfault.ExpectFailure(t, err == nil, "one damaged block prevents a backup of the others")
-}
 
 // The relay "offline" is stopped from before the revocation until after the change of CA.
 func TestKnownFaultNewAuthorityRevivesARelayWhoseRevocationWasMissed(t *testing.T) {

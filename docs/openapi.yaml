@@ -1161,6 +1161,7 @@ components:
                      too_large, internal, damaged, not_ready, busy, stale_ticket, closed, timeout, storage, outcome_unknown, unavailable, invalid_range]
             message: {type: string}
             line: {type: integer, description: The first line that a failed import did not save.}
+            damaged_key: {type: string, description: "The key at whose damaged value a scan has stopped. Another scan can start after it."}
             disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}
             imported: {type: integer, description: What a failed import saved.}
             skipped_count: {type: integer, description: The lines that an import with skip_refused has not saved.}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
@@ -65,7 +66,13 @@ func exportValues(ctx context.Context, session *session, selection dagkv.ScanOpt
 	err := saveOutput(session.output, path, func(output io.Writer) error {
 		return session.Export(ctx, selection, io.MultiWriter(output, &checker), options...)
 	})
-	if err != nil {
+	var lastLine protocol.ErrorResponse
+	if err != nil && json.Unmarshal(checker.lastLine, &lastLine) == nil && lastLine.Error != nil {
+		err = fmt.Errorf("%w: %w", err, lastLine.Error)
+	}
+	if getDamagedKey(err) != "" && selection.Limit == 0 {
+		return exportIntactValues(ctx, session, selection, path, options, err)
+	} else if err != nil {
 		return err
 	}
 	// A scan has no line for a key whose edit has lost to a delete. A limit ends it at its last key.

@@ -79,3 +79,13 @@ func (e *NotCurrentError) Describe() string {
 }
 
 func (e *NotCurrentError) Unwrap() error { return e.Cause }
+
+// DamagedKeyError is the ErrDamaged of a scan that has found Key and cannot read its value. A scan that starts after Key can go on.
+type DamagedKeyError struct {
+	Key   string
+	Cause error
+}
+
+func (e *DamagedKeyError) Error() string { return fmt.Sprintf("key %.200q: %v", e.Key, e.Cause) }
+
+func (e *DamagedKeyError) Unwrap() error { return e.Cause }

@@ -2,6 +2,7 @@ package keyvalue
 
 import (
 	"context"
+	"errors"
 
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/store"
@@ -24,7 +25,9 @@ func (r *keyRange) readRecord(ctx context.Context, scanner *store.Scanner) (api.
 		if key == nil || err != nil {
 			return api.Record{}, err
 		}
-		if record, err := r.read(scanner, key, live); record.Key != "" || err != nil {
+		if record, err := r.read(scanner, key, live); errors.Is(err, store.ErrDamaged) {
+			return api.Record{}, &api.DamagedKeyError{Key: string(key), Cause: err}
+		} else if record.Key != "" || err != nil {
 			return record, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/api"
 )
 
 // Errors that only the HTTP layer returns.
@@ -60,6 +61,8 @@ type Error struct {
 	Message    string `json:"message"`
 	// IsDiskFull marks a storage error that is dagkv.ErrDiskFull.
 	IsDiskFull bool `json:"disk_full,omitzero"`
+	// DamagedKey is the key at whose damaged value a scan has stopped.
+	DamagedKey string `json:"damaged_key,omitzero"`
 	// Line is the input line at which an import stopped.
 	Line int `json:"line,omitzero"`
 	// Imported counts what a failed import saved.
@@ -135,6 +138,9 @@ func ConvertError(err error) *Error {
 		converted.Line, converted.Imported = detailed.Line, detailed.Imported
 		converted.SkippedCount, converted.Skipped = detailed.SkippedCount, detailed.Skipped
 		converted.SetWrite(detailed.GetWrite())
+		converted.DamagedKey = detailed.DamagedKey
+	} else if damage, ok := errors.AsType[*api.DamagedKeyError](err); ok {
+		converted.DamagedKey = damage.Key
 	}
 	return converted
 }
