@@ -57,7 +57,7 @@ These came from misspellings, unset variables, symbolic links, the wrong backup 
 
 ## Left as it is
 
-- Windows has no fsync of a directory, so a rename is durable there only with the next flush of the NTFS journal. macOS, Windows and Android are built, not run.
+- Windows got its fsync of a directory [later](bugs/windows-directories-are-not-flushed.md). macOS, Windows and Android are built, not run.
 - A restore that overwrites the files in place keeps their identity. As with a disk image, only a peer detects it.
 - A node whose data directory is deleted while it runs still acknowledges writes into its open log file. As with a destroyed disk, only peers keep them.
 

@@ -40,6 +40,9 @@ func (p privateFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, op
 
 func (p privateFS) OpenDir(path string) (vfs.File, error) {
 	file, err := p.FS.OpenDir(path)
+	if err == nil {
+		file = addDirectoryFlush(file, path)
+	}
 	return makeStallable(path, file, err)
 }
 

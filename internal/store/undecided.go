@@ -165,6 +165,16 @@ func (s *Store) ForgetVerdicts() {
 	}
 }
 
+// DropUndecided forgets the open versions without a verdict, under the rule of Decide. FindUndecidedCarriers or an installation finds them again.
+func (s *Store) DropUndecided() {
+	s.undecided.mutex.Lock()
+	defer s.undecided.mutex.Unlock()
+	for _, u := range s.undecided.open {
+		delete(s.undecided.verdicts, HashVersion(u.Key, u.Version))
+	}
+	s.undecided.open = nil
+}
+
 // restage has the staged blocks ingested again. The caller holds commitMutex.
 func (s *Store) restage() error {
 	if s.frontier.Staging.CountBlocks() == 0 {

@@ -24,6 +24,7 @@ func (r *Replica) maintainStore(ctx context.Context, now time.Time) (more bool) 
 	r.releaseIdlePins(now)
 	r.maintainVerificationRecord(now)
 	r.maintainUndecided()
+	r.replaceUndecidedCarriers(now)
 	if err := r.maintainJournal(now); err != nil {
 		r.logger.Debug("cannot update the journal yet", "error", err)
 	}

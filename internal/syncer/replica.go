@@ -156,7 +156,8 @@ type Replica struct {
 	maintenanceRequests, tickRequests chan struct{}
 	maintenanceMutex                  sync.Mutex
 	// maintainedAt is the last call of Maintain that did more than merge layers.
-	maintainedAt time.Time
+	maintainedAt       time.Time
+	carrierReplacement carrierReplacement
 
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
 	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the

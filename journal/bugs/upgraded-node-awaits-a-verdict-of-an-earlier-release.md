@@ -1,12 +1,20 @@
-# An upgraded node waits for a verdict that no peer of the fourth release can give
+# An upgraded node waited for a verdict that no peer of the fourth release can give
 
-**Found by** a model tester of the operator's tools. **It is open.**
+**Found by** a model tester of the operator's tools.
 
-**Symptom.** A pruned node whose peers all run 2bb644c stops merging after one late forwarded edit of a key with over 16 overwrites.
+**Symptom.** A pruned node whose peers all run 2bb644c stopped merging after one late forwarded edit of a key with over 16 overwrites.
 
 **Cause.** The version is [undecided](../undecided-versions.md), and `collectVerdicts` counts only peers with that capability.
 
-**Options.** Merging as that release does would replace the wait with a false conflict until the next verification. Asking the peer for the key's live versions hides a true conflict if the peer has a later write, which failed 3% of the simulator's seeds before.
-A listing together with the peer's heads could be exact, and is not built. The wait stays, since it keeps the data and ends with the upgrade of one peer.
+**Fix.** While no peer has that capability, the node takes the state of a relay whose heads it has staged, and which has merged as many blocks as it stores. That state is the relay's result of the same merge.
+The installation still checks each version, so the count only avoids a useless download.
 
-**Test.** `upgraded_tablet_stalls_behind_earlier_relay`, an expected failure.
+**Rejected.** Merging as that release does shows a false conflict until the next verification. Asking for the key's live versions hides a true conflict if the peer has a later write, which failed 3% of the simulator's seeds before.
+
+**Failed attempt.** The first version left the open versions in place once a download was running, and the installation waited for them.
+
+**Other places.** A recovery's own carriers still wait for an upgraded peer, and so does an installation on a tablet that writes that very key during the download.
+
+**Cost.** One snapshot of the changed keys for each such edit, until a peer is upgraded.
+
+**Tests.** `upgraded_tablet_stalls_behind_earlier_relay`, `TestTabletTakesTheStateOfARelayThatGivesNoVerdict`.
