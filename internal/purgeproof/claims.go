@@ -1,6 +1,7 @@
 package purgeproof
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -35,6 +36,28 @@ func (c *Claim) covers(earlier *Claim) bool {
 		return dot.Writer == earlier.Dot.Writer && dot.Sequence >= earlier.Dot.Sequence
 	}
 	return c.Dot != earlier.Dot && c.TimeLimit >= earlier.TimeLimit && (isNotOlder(c.Dot) || slices.ContainsFunc(c.Covered, isNotOlder))
+}
+
+// Sign returns c with the signatures of signer.
+func (c Claims) Sign(signer Signer) Claims {
+	signed := slices.Clone(c)
+	for i := range signed {
+		signed[i].Signature = signer.SignAsRelay(signed[i].makeMessage())
+	}
+	return signed
+}
+
+// ReplaceSignatures returns c with the signature of each claim of signed that is otherwise equal to one of c, and reports a change.
+func (c Claims) ReplaceSignatures(signed Claims) (result Claims, isChanged bool) {
+	result = slices.Clone(c)
+	for i := range result {
+		for _, other := range signed {
+			if bytes.Equal(other.makeMessage(), result[i].makeMessage()) && !bytes.Equal(other.Signature, result[i].Signature) {
+				result[i].Signature, isChanged = other.Signature, true
+			}
+		}
+	}
+	return result, isChanged
 }
 
 // ListDots returns the dot of each claim.

@@ -85,6 +85,18 @@ func (s *Store) CollectMarkers(prefix Prefix) error {
 	return errors.Join(err, s.Sync())
 }
 
+// ReplaceClaimSignatures applies purgeproof.Claims.ReplaceSignatures to the claims of the merged purges.
+func (s *Store) ReplaceClaimSignatures(signed purgeproof.Claims) error {
+	err := s.withCommitLock(func() error {
+		purges, isChanged := s.frontier.Purges, false
+		if purges.Claims, isChanged = purges.Claims.ReplaceSignatures(signed); !isChanged {
+			return nil
+		}
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{purges.MakeMutation()}}, nil)
+	})
+	return errors.Join(err, s.Sync())
+}
+
 // ReadPurgeWitnesses is frontier.ReadPurgeWitnesses.
 func ReadPurgeWitnesses(reader *codec.Reader) PurgeWitnesses {
 	return frontier.ReadPurgeWitnesses(reader)

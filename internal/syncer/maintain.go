@@ -23,6 +23,7 @@ func (r *Replica) maintainStore(ctx context.Context, now time.Time) (more bool) 
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
 	r.maintainVerificationRecord(now)
+	r.saveEndorsements()
 	r.maintainUndecided()
 	r.replaceUndecidedCarriers(now)
 	if err := r.maintainJournal(now); err != nil {

@@ -105,6 +105,8 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		s.answerRelayQuery(query)
 	case query.Predicate == wire.PredicateSuperseded:
 		s.answerUndecided(query)
+	case query.Predicate == wire.PredicatePurgeClaims:
+		s.answerPurgeClaims(query)
 	case query.Predicate == wire.PredicateAbsent:
 		s.answerAbsence(query)
 	case query.Predicate == wire.PredicateOnRelay:

@@ -185,6 +185,7 @@ type Replica struct {
 	pruning         pruning
 	verifier        verifier
 	undecided       undecidedState
+	endorsement     endorsement
 	space           spaceState
 	hints           fetchHints
 	pacers          pacerSet
@@ -446,6 +447,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.reviewSender(now)
 	r.updateVerification(now)
 	r.askAboutUndecided()
+	r.checkEndorsements(now)
 	r.adaptUploadInterval(now)
 	r.askAboutPruning(now)
 	r.updateFill(now)

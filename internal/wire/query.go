@@ -9,6 +9,9 @@ import (
 // MaxQueryCount limits the Refs of a Query.
 const MaxQueryCount = 1024
 
+// MaxPurgeClaimBytes limits Answer.PurgeClaims. A claim has about 600 bytes.
+const MaxPurgeClaimBytes = 32 << 10
+
 // Predicate says what a Query asks of each block. An unknown one is refused.
 type Predicate uint8
 
@@ -31,10 +34,12 @@ const (
 	PredicateOnTwoRelays
 	// PredicateSuperseded asks for a verdict on each of Query.Versions. A peer without a final one asks its connected relays, within the hop limit.
 	PredicateSuperseded
+	// PredicatePurgeClaims has no blocks, and asks for Answer.PurgeClaims.
+	PredicatePurgeClaims
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "absent", "on-two-relays", "superseded")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "absent", "on-two-relays", "superseded", "purge-claims")
 }
 
 // Query asks whether Predicate holds for each of Refs.
@@ -105,6 +110,8 @@ type Answer struct {
 	NeedsBlocks bool
 	// Verdicts has one element for each of the first Query.Versions, at least one, or none if IsRefused.
 	Verdicts []block.Verdict
+	// PurgeClaims are the encoded claims of the sender, for PredicatePurgeClaims.
+	PurgeClaims []byte
 }
 
 func (m *Answer) listFields() []field {
@@ -117,6 +124,7 @@ func (m *Answer) listFields() []field {
 		{6, "unknown", makeBits(&m.UnknownBits, MaxQueryCount)},
 		{7, "needs-blocks", makeBool(&m.NeedsBlocks)},
 		{8, "verdicts", makeList(&m.Verdicts, MaxQueryCount, makeVerdict)},
+		{9, "purge-claims", sizedValue[[]byte]{target: &m.PurgeClaims, limit: MaxPurgeClaimBytes}},
 	}
 }
 

@@ -12,6 +12,6 @@
 
 **Cost.** A modified tablet can again give a new tablet any purge while that reaches no relay. The relays do not take it from there.
 
-**Still open.** A ready tablet that lacks that purge refuses the gateway's state until it meets a relay, or another relay purges. A stolen key would produce the same bytes, and this tablet has values to lose.
+A ready tablet had [a later fix](retired-relay-stops-returning-tablet.md).
 
-**Tests.** The case `retired_relay_stops_new_tablet`. `retired_relay_stops_returning_tablet` is expected to fail.
+**Tests.** The case `retired_relay_stops_new_tablet`.
