@@ -173,8 +173,19 @@ func TestHistoryImportLimitsHeads(t *testing.T) {
 		requireNoError(t, err)
 		file = car.AppendBlock(file, sha256.Sum256(canonical), canonical)
 	}
-	if count, err := node.ImportHistory(newTestContext(t), bytes.NewReader(file)); !errors.Is(err, dagkv.ErrTooLarge) || count >= blockCount {
-		t.Errorf("ImportHistory = %d, %v, expected ErrTooLarge", count, err)
+	if count, err := node.ImportHistory(newTestContext(t), bytes.NewReader(file)); err != nil || count != blockCount {
+		t.Fatalf("ImportHistory = %d, %v, expected %d", count, err, blockCount)
+	}
+	if count := node.Status().HeadCount; count > 16<<10 {
+		t.Errorf("the node has %d heads, expected at most 16,384", count)
+	}
+	var keyCount int
+	for _, err := range node.Scan(newTestContext(t), dagkv.ScanOptions{}) {
+		requireNoError(t, err)
+		keyCount++
+	}
+	if keyCount != blockCount {
+		t.Errorf("the node has %d keys, expected %d", keyCount, blockCount)
 	}
 }
 

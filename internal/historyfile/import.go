@@ -20,7 +20,7 @@ import (
 // importDotRunLength keeps the dots of an import within 8 MiB of memory.
 const importDotRunLength = 64 << 10
 
-// maxImportedHeads bounds the heads that an import may leave, since every node keeps all heads in memory and exchanges them.
+// maxImportedHeads is the number of heads above which an import joins them, since every node keeps all heads in memory and exchanges them.
 const maxImportedHeads = 16 << 10
 
 var errUnplacedBlocks = fmt.Errorf("%w: the file has format 1 blocks that this node may have merged and pruned: import it on a node with complete history", api.ErrInvalid)
@@ -239,7 +239,9 @@ func (im *historyImporter) saveBlocks(ctx context.Context) error {
 	}
 	return im.table.UseStoreToWrite(func() error {
 		if len(im.table.Store.View().Heads) > maxImportedHeads {
-			return fmt.Errorf("%w: the import has left over %d heads; each write joins up to %d of them, and the import can then be repeated", api.ErrTooLarge, maxImportedHeads, block.MaxParents)
+			if err := im.table.Store.JoinHeads(); err != nil {
+				return err
+			}
 		}
 		result, err := im.table.Store.Ingest(built, nil, time.Now())
 		if err = errors.Join(err, im.table.Store.Sync()); err != nil {

@@ -25,6 +25,11 @@ func (s *Store) JoinDotlessHeads() error {
 	if !hasDotlessHead(s.GetLatestView().Heads) {
 		return nil
 	}
+	return s.JoinHeads()
+}
+
+// JoinHeads durably commits join blocks that leave one head.
+func (s *Store) JoinHeads() error {
 	return s.commitDurably(func() error { return s.commitAboveHeads(&block.Block{}) })
 }
 

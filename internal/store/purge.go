@@ -88,10 +88,12 @@ func (s *Store) CollectMarkers(prefix Prefix) error {
 // ReplaceClaimSignatures applies purgeproof.Claims.ReplaceSignatures to the claims of the merged purges.
 func (s *Store) ReplaceClaimSignatures(signed purgeproof.Claims) error {
 	err := s.withCommitLock(func() error {
-		purges, isChanged := s.frontier.Purges, false
-		if purges.Claims, isChanged = purges.Claims.ReplaceSignatures(signed); !isChanged {
+		purges := s.frontier.Purges
+		claims, isChanged := purges.Claims.ReplaceSignatures(signed)
+		if !isChanged {
 			return nil
 		}
+		purges.Claims = claims
 		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{purges.MakeMutation()}}, nil)
 	})
 	return errors.Join(err, s.Sync())
