@@ -61,6 +61,8 @@ type diskFaults struct {
 	logReadCount, errorCount int
 	// isChecking suspends read errors while the model reads the links of new blocks.
 	isChecking bool
+	// isCompacting suspends all faults during compactDeepIndex.
+	isCompacting bool
 }
 
 // interceptOperation ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
@@ -75,7 +77,7 @@ func (d *diskFaults) interceptOperation(operation errorfs.Op) error {
 	}
 	isLog := isInStoreDirectory(operation.Path, layout.LogDirectoryName)
 	switch {
-	case p.hasCrashed:
+	case p.hasCrashed, d.isCompacting:
 		return nil
 	case isRead:
 		if isLog && operation.Kind == errorfs.OpFileReadAt {

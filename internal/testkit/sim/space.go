@@ -37,7 +37,7 @@ func (n *node) getDiskBytes() int64 {
 	return largeDiskBytes
 }
 
-// countFreeBytes omits the index, which is never compacted here, and whose obsolete files Pebble removes from its own goroutine.
+// countFreeBytes omits the index, which is rarely compacted here, and whose obsolete files Pebble removes from its own goroutine.
 func (n *node) countFreeBytes() int64 {
 	free := n.getDiskBytes() - n.foreignBytes
 	if !n.hasSmallDisk && n.foreignBytes == 0 {
