@@ -29,6 +29,9 @@ var errReplaced = errors.New("the peer has connected again")
 
 // link is the path between two nodes. ends[0] dials, and dials again whenever its connection ends.
 type link struct {
+	// hasConnected says that the dialer has learned the role of the acceptor.
+	hasConnected bool
+
 	world *world
 	ends  [2]*node
 	// endpoints are the open ends of the latest connection, indexed like ends.
@@ -151,7 +154,7 @@ func (l *link) connect() {
 			return
 		}
 	}
-	l.endpoints = l.createEndpoints()
+	l.endpoints, l.hasConnected = l.createEndpoints(), true
 	for _, e := range l.endpoints {
 		e.startSession()
 	}

@@ -79,6 +79,14 @@ func (p *process) startPlanner() int {
 	return d.Start(p.getTime())
 }
 
+// hasOnlyTabletAddresses is syncer.Config.HasOnlyTabletAddresses. Without a planner, the addresses are those of the links that the node dials.
+func (p *process) hasOnlyTabletAddresses() bool {
+	if p.node.access != nil {
+		return p.planner != nil && p.planner.HasOnlyTabletAddresses()
+	}
+	return !slices.ContainsFunc(p.node.links, func(l *link) bool { return l.ends[0] == p.node && (l.ends[1].isRelay || !l.hasConnected) })
+}
+
 // usePlanner lets package topology choose the connections of n. The links that it dials so far become its seeds, and it gets
 // links to the other earlier nodes too. A tablet without acceptsDials is dialled only as a seed.
 func (s *scenario) usePlanner(n *node, acceptsDials bool) {
