@@ -42,7 +42,8 @@ func (s *scenario) destroyWrite() {
 	if s.drawBool(0.7) {
 		s.writeBlocks(n, s.drawInt(1, 30), 200)
 	}
-	if second != first+1 || !n.isReady() || s.model.blocks[first].operations[0].Deleted {
+	// A refused write may have left only the block that joins the heads.
+	if second != first+1 || !n.isReady() || len(s.model.blocks[first].operations) == 0 || s.model.blocks[first].operations[0].Deleted {
 		return
 	}
 	// The end of a value is random. Its start recurs in other values of the key, which must stay intact.
