@@ -48,6 +48,7 @@ const (
 	DiscardDownload        Name = "discard-download"         // A restart removes a snapshot download.
 	KeepSupersededVersions Name = "keep-superseded-versions" // A state merge removes no local version.
 	DropConcurrentVersions Name = "drop-concurrent-versions" // A state merge removes the local versions that the sender has not seen.
+	UnprovenBase           Name = "unproven-base"            // A pruned prefix that splits a state merge serves as a base, and nothing checks it.
 	ForgetPrunedBlocks     Name = "forget-pruned-blocks"     // A pruned block counts as not merged.
 	NoNames                Name = "no-names"                 // A block merge keeps no name of a superseded version.
 	AbsenceDeletes         Name = "absence-deletes"          // A state merge removes each version that the other side counts and lacks.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -197,7 +198,7 @@ func (d *Download) isUsableAsBase(earlier *pass) bool {
 // fetchContext first brings the entries that an earlier pass has received up to date, and then requests the rest.
 func (d *Download) fetchContext() (*Step, error) {
 	p := d.getPass()
-	if d.progress.IsBaseUnsure && len(p.getContextBase()) > 0 {
+	if d.progress.IsBaseUnsure && len(p.getContextBase()) > 0 && !defect.IsEnabled(defect.UnprovenBase) {
 		d.discardInstallation()
 		p.HasWholeContext, p.ContextFile, p.ContextBase, p.ContextCount, p.ContextThrough = true, d.allocateNumber(), 0, 0, 0
 		d.isCompared, d.isSaved = false, false

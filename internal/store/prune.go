@@ -27,7 +27,8 @@ func (s *Store) ReadPrefix(position uint64) (Prefix, error) {
 	var fallback Prefix
 	if position >= view.Horizon.End {
 		fallback = view.Horizon
-	} else if prunedEnd := view.GetPrunedEnd(); position >= prunedEnd && prunedEnd > 0 && view.IsUsablePrefixEnd(prunedEnd) {
+	} else if prunedEnd := view.GetPrunedEnd(); position >= prunedEnd && prunedEnd > 0 &&
+		(view.IsUsablePrefixEnd(prunedEnd) || defect.IsEnabled(defect.UnprovenBase)) {
 		// A prune during an installation may end after the Stamp of its hole.
 		fallback = Prefix{End: prunedEnd, Heads: view.Holes[0].Heads}
 	}

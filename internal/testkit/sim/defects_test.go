@@ -54,6 +54,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.DiscardDownload:        `I5: .* discards`,
 	defect.KeepSupersededVersions: `I1: `,
 	defect.DropConcurrentVersions: `I1: .* is absent`,
+	defect.UnprovenBase:           `I1: .* it has versions`,
 	defect.ForgetPrunedBlocks:     `I(2|10): .* has (stored|merged)=false`,
 	defect.SpreadWrongClock:       `I1: .* at time \d+, expected`,
 	defect.NoMarkers:              `I1: `,
