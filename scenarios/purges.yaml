@@ -2,6 +2,7 @@
 # The low limits make them return by state, with markers or with a listing.
 dataset_keys: 5000
 verify: true
+expects_purges: true
 groups:
   - {name: relay, role: relay, count: 3, peers: [relay], observer: true, max_copies: 1.02, arguments: [--snapshot-min-bytes=20000, --tombstone-retention=2s], link: {round_trip: 10ms, cut_every: 30s}}
   - {name: tablet, role: tablet, count: 6, peers: [relay], observer: true, max_copies: 1.02, arguments: [--retention-bytes=500000], link: {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}}

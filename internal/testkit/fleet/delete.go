@@ -2,6 +2,10 @@ package fleet
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/testkit/fleet/network"
@@ -16,7 +20,35 @@ const keyLifetime = 3 * time.Second
 func (l *load) createAndDeleteKey(ctx, arrivals context.Context, n *node) {
 	key := record.ContendedPrefix + "deleted/" + l.generateWriteID()
 	saved, err := l.sendWrite(ctx, n, []operation{{key, []byte(`{"open":true}`)}}, writeOptions{})
-	if err == nil && network.Sleep(arrivals, keyLifetime) && n.isUp.Load() {
-		_, _ = l.sendWrite(ctx, n, []operation{{key: key}}, writeOptions{ifVersion: saved.Version}) // The record has the outcome.
+	if err != nil || !network.Sleep(arrivals, keyLifetime) || !n.isUp.Load() {
+		return
 	}
+	if saved, err = l.sendWrite(ctx, n, []operation{{key: key}}, writeOptions{ifVersion: saved.Version}); err == nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.deletes = append(l.deletes, saved)
+	}
+}
+
+// waitUntilPurged fails unless the stopped load has deleted a key, and n loses the tombstones of all those deletes within convergenceWaitTimeout.
+func (l *load) waitUntilPurged(ctx context.Context, n *node) error {
+	remaining := l.deletes
+	if len(remaining) == 0 {
+		return errors.New("the scenario has expects_purges, and no delete of deletes_per_second was acknowledged")
+	}
+	var readError error
+	err := waitUntil(ctx, convergenceWaitTimeout, "every tombstone is purged", func() bool {
+		for ; len(remaining) > 0; remaining = remaining[1:] {
+			var versions []string
+			versions, readError = n.api.listVersions(ctx, remaining[0].key)
+			if readError != nil && getStatusCode(readError) != http.StatusNotFound || slices.Contains(versions, remaining[0].Version) {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil && len(remaining) > 0 {
+		return errors.Join(fmt.Errorf("%w: key %q, tombstone %s", err, remaining[0].key, remaining[0].Version), readError)
+	}
+	return err
 }

@@ -55,6 +55,9 @@ func (r *runner) finishRun(ctx context.Context) {
 		})
 	}
 	oldReads.Wait()
+	if r.Scenario.ExpectsPurges {
+		forEachNode(r.nodes, func(n *node) { r.recordFailure(ctx, n.Name, r.load.waitUntilPurged(ctx, n)) })
+	}
 	r.beginPhase(ctx, "final scans")
 	for _, dataset := range append([]string{""}, r.Scenario.ListDatasetNames()...) {
 		r.recordFinalStates(ctx, listHolders(r.nodes, dataset))

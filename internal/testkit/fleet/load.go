@@ -58,12 +58,14 @@ type load struct {
 	stopArrivals context.CancelFunc
 	arrivalLoops sync.WaitGroup
 
-	// mutex guards the generators and edits.
+	// mutex guards the generators, edits and deletes.
 	mutex     sync.Mutex
 	random    *rand.Rand
 	generator *workload.Generator
 	// edits holds the acknowledged edits, oldest first.
 	edits []savedWrite
+	// deletes holds the acknowledged deletes of createAndDeleteKey.
+	deletes []savedWrite
 }
 
 func newLoad(r *runner) *load {

@@ -38,6 +38,7 @@ type Scenario struct {
 	FullScanCount    int           `yaml:"full_scan_count"`
 	DisableDiscovery bool          `yaml:"disable_discovery"`
 	Verify           bool          `yaml:"verify"`
+	ExpectsPurges    bool          `yaml:"expects_purges"`
 	Datasets         []Dataset     `yaml:"datasets"`
 	Groups           []*Group      `yaml:"groups"`
 	Steps            []Step        `yaml:"steps"`
