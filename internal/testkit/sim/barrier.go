@@ -73,7 +73,7 @@ func (n *node) checkPreviousHistory() {
 	}
 	for _, holder := range w.nodes {
 		if shown := n.previousHistoryByHolder[holder]; shown != nil && !holder.observed.isDamaged {
-			lacking := w.model.describeDifference(shown.Difference(n.findDoubtfulBlocks()), n.observed.visible)
+			lacking := w.model.describeDifference(shown.Difference(n.findMiscountedBlocks()), n.observed.visible)
 			if lacking != "" && !n.isUnawareOfClone(holder) {
 				w.failf("barrier: %s serves without what its old disk showed and %s holds: %s", n.name, holder.name, lacking)
 			}

@@ -85,7 +85,7 @@ func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
 		}
 	}
 	elapsed := s.runUntil(convergenceTimeout, func() error {
-		excused := affected.Union(s.findDoubtfulBlocksOfFleet())
+		excused := affected.Union(s.findMiscountedBlocksOfFleet())
 		links := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.isDown || !l.isExpected() })
 		for _, l := range links {
 			for side, n := range l.ends {
@@ -171,14 +171,14 @@ func (s *scenario) findSurvivingBlocks() *bitset.BitSet {
 	return surviving
 }
 
-// findDoubtfulBlocksOfFleet returns the blocks whose writes may spread only as state, since a node may have dropped their heads.
-func (s *scenario) findDoubtfulBlocksOfFleet() *bitset.BitSet {
-	return s.model.getDoubtfulBlocks(s.model.hasUsedCounts)
+// findMiscountedBlocksOfFleet returns the blocks whose writes may spread only as state, since a node may have dropped their heads.
+func (s *scenario) findMiscountedBlocksOfFleet() *bitset.BitSet {
+	return s.model.getMiscountedBlocks(s.model.hasUsedCounts)
 }
 
 // compareUnaffected requires that every node gets each block outside affected, and that a new device is ready with those.
 func (s *scenario) compareUnaffected(affected *bitset.BitSet) error {
-	expected := s.findSurvivingBlocks().Difference(affected).Difference(s.findDoubtfulBlocksOfFleet())
+	expected := s.findSurvivingBlocks().Difference(affected).Difference(s.findMiscountedBlocksOfFleet())
 	for _, n := range s.nodes {
 		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
 			return fmt.Errorf("I7: while blocks are withheld, %s lacks unrelated ones: %s", n.name, lacking)
@@ -207,7 +207,7 @@ func (s *scenario) awaitsOnlyLostBlocks(n *node, surviving *bitset.BitSet) bool 
 }
 
 func (s *scenario) compareReplicas() error {
-	expected := s.findSurvivingBlocks().Difference(s.findDoubtfulBlocksOfFleet())
+	expected := s.findSurvivingBlocks().Difference(s.findMiscountedBlocksOfFleet())
 	for _, n := range s.nodes {
 		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
 			return fmt.Errorf("no convergence: %s lacks %s", n.name, lacking)

@@ -30,12 +30,13 @@ func (m *model) recordDoubtfulBlocks(added *modelBlock) {
 			continue
 		}
 		if other.Dot.Sequence <= added.Dot.Sequence && !added.history.Test(other.index) {
-			m.doubtful.InPlaceUnion(other.history.Difference(added.history))
+			m.miscounted.InPlaceUnion(other.history.Difference(added.history))
 		}
 		if other.Dot.Sequence >= added.Dot.Sequence {
-			m.doubtful.InPlaceUnion(added.history.Difference(other.history))
+			m.miscounted.InPlaceUnion(added.history.Difference(other.history))
 		}
 	}
+	m.doubtful.InPlaceUnion(&m.miscounted)
 }
 
 // isForkable reports whether a fault has cloned or forged writer.
@@ -50,6 +51,18 @@ func usesCounts(view *store.View) bool { return len(view.Holes) > 0 || view.Snap
 // The caller must not modify them.
 func (n *node) findDoubtfulBlocks() *bitset.BitSet {
 	return n.world.model.getDoubtfulBlocks(n.observed.usesCounts)
+}
+
+// findMiscountedBlocks returns the doubtful blocks that n may lack below its heads. Without a fork, it waits for each ancestor of format 1.
+func (n *node) findMiscountedBlocks() *bitset.BitSet {
+	return n.world.model.getMiscountedBlocks(n.observed.usesCounts)
+}
+
+func (m *model) getMiscountedBlocks(usesCounts bool) *bitset.BitSet {
+	if usesCounts {
+		return &m.miscounted
+	}
+	return &bitset.BitSet{}
 }
 
 func (m *model) getDoubtfulBlocks(usesCounts bool) *bitset.BitSet {
@@ -71,14 +84,14 @@ func (v *modelVersion) mayBeNameless() bool {
 }
 
 // mayBeLost reports whether v can be absent from shown although nothing supersedes it. Its dot must be untrustworthy,
-// and it must either be older than a purged tombstone, or lose to a version of shown with too many names in between.
+// and it must either be older than a purged tombstone, or be miscounted and lose to a version of shown with too many names in between.
 func (m *model) mayBeLost(v *modelVersion, shown []block.Version, doubtful *bitset.BitSet) bool {
-	return containsAny(doubtful, v.adders) && (v.mayBeLostConflict(shown) || slices.ContainsFunc(m.purges, v.isBelowPurge))
+	return containsAny(doubtful, v.adders) && (m.mayBeLostConflict(v, shown) || slices.ContainsFunc(m.purges, v.isBelowPurge))
 }
 
-func (v *modelVersion) mayBeLostConflict(shown []block.Version) bool {
+func (m *model) mayBeLostConflict(v *modelVersion, shown []block.Version) bool {
 	// A purge of the key may have removed the version to which v had lost.
-	return (len(shown) > 0 && shown[0].Compare(v.Version) > 0 || v.Time < v.key.purgeTimeLimit) && v.mayBeNameless()
+	return (len(shown) > 0 && shown[0].Compare(v.Version) > 0 || v.Time < v.key.purgeTimeLimit) && containsAny(&m.miscounted, v.adders) && v.mayBeNameless()
 }
 
 func (v *modelVersion) isBelowPurge(purge *modelBlock) bool { return v.Time < purge.purgeTimeLimit }

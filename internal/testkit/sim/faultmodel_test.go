@@ -44,12 +44,14 @@ func TestVersionMayBeLostOrReturnOnlyWithinTheLimits(t *testing.T) {
 	for name, test := range map[string]struct {
 		laterCount           uint64
 		isDoubtful, isWinner bool
+		isFormat1            bool
 		purgeTimeLimit       uint64
 		mayBeLost, mayReturn bool
 	}{
 		"trustworthy dot":            {laterCount: 100, purgeTimeLimit: 100},
 		"kept name":                  {laterCount: keptNameCount, isDoubtful: true},
 		"forgotten name":             {laterCount: keptNameCount + 1, isDoubtful: true, mayBeLost: true, mayReturn: true},
+		"forgotten name of format 1": {laterCount: keptNameCount + 1, isDoubtful: true, isFormat1: true, mayReturn: true},
 		"winner":                     {laterCount: 100, isDoubtful: true, isWinner: true},
 		"earlier purged tombstone":   {laterCount: 1, isDoubtful: true, purgeTimeLimit: 1},
 		"later purge of another key": {laterCount: 1, isDoubtful: true, isWinner: true, purgeTimeLimit: 2, mayBeLost: true},
@@ -61,7 +63,7 @@ func TestVersionMayBeLostOrReturnOnlyWithinTheLimits(t *testing.T) {
 		}
 		m.purges = []*modelBlock{{purgeRecord: purgeRecord{purgeTimeLimit: test.purgeTimeLimit}}}
 		v, doubtful, shown := m.getKey("key").versions[0], new(bitset.BitSet).SetTo(0, test.isDoubtful), []block.Version{last.operations[0].Version}
-		if test.isWinner {
+		if m.miscounted.SetTo(0, test.isDoubtful && !test.isFormat1); test.isWinner {
 			shown = nil
 		}
 		if mayBeLost, mayReturn := m.mayBeLost(v, shown, doubtful), m.mayReturn(v, append(shown, v.Version), doubtful); mayBeLost != test.mayBeLost || mayReturn != test.mayReturn {

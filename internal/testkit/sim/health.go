@@ -59,13 +59,13 @@ func (e *endpoint) checkDownloadLag(overdue *bitset.BitSet) {
 	n, peer := e.process.node, e.peer.process.node
 	// A lag is a difference of block counts, so it has the errors that checkCount has allowed on these two nodes.
 	maxCount := max(n.observed.visible.Count(), uint(n.process.view.BlockCount)) + peer.observed.maxUncountedBlocks + maxCurrentLagBlocks
-	if received := e.announcements.received; received != nil && received.DifferenceCardinality(n.findDoubtfulBlocks()) > maxCount {
+	if received := e.announcements.received; received != nil && received.DifferenceCardinality(n.findMiscountedBlocks()) > maxCount {
 		n.world.failf("I12: %s is current with %d blocks, and %s has announced %d", n.name, n.observed.visible.Count(), peer.name, received.Count())
 	}
 	if overdue == nil {
 		return
 	}
-	if lacking := n.world.model.describeDifference(overdue.Difference(n.findDoubtfulBlocks()), n.observed.visible); lacking != "" {
+	if lacking := n.world.model.describeDifference(overdue.Difference(n.findMiscountedBlocks()), n.observed.visible); lacking != "" {
 		n.world.failf("I12: %s is current, and lacks what %s announced over %v ago: %s", n.name, peer.name, maxCurrentLagAge, lacking)
 	}
 }

@@ -26,9 +26,9 @@ type model struct {
 	unacknowledged []*modelBlock
 	// forkableWriters are those that a fault has cloned or forged.
 	forkableWriters []block.Writer
-	// doubtful has the results of recordDoubtfulBlocks. hasUsedCounts says that some node could have been misled about them.
-	doubtful      bitset.BitSet
-	hasUsedCounts bool
+	// doubtful has the results of recordDoubtfulBlocks, and miscounted those that are due to a fork. hasUsedCounts says that some node could have been misled about them.
+	doubtful, miscounted bitset.BitSet
+	hasUsedCounts        bool
 	// The first fixtureBlockCount blocks are those that the first release wrote.
 	fixtureBlockCount uint
 	carrierCount      int

@@ -183,7 +183,7 @@ func (s *scenario) compareFinalState() error {
 	if err != nil {
 		return err
 	}
-	doubtful := s.findDoubtfulBlocksOfFleet()
+	doubtful := m.getDoubtfulBlocks(m.hasUsedCounts)
 	for _, key := range m.listKeys() {
 		for _, entry := range state[key] {
 			v := m.keys[key].byVersion[entry.Version]
@@ -198,7 +198,7 @@ func (s *scenario) compareFinalState() error {
 	}
 	for _, lost := range m.lostVersions {
 		shown := listVersions(state[lost.key.name])
-		if len(lost.superseders) == 0 && !slices.Contains(shown, lost.Version) && !lost.mayBeLostConflict(shown) && !slices.ContainsFunc(m.purges, lost.mayBeLostTo) {
+		if len(lost.superseders) == 0 && !slices.Contains(shown, lost.Version) && !m.mayBeLostConflict(lost.modelVersion, shown) && !slices.ContainsFunc(m.purges, lost.mayBeLostTo) {
 			return fmt.Errorf("lost winner: no node has version %v of key %q, which %s has shown, and which each later purger had", lost.Version, lost.key.name, lost.node.name)
 		}
 	}

@@ -118,8 +118,12 @@ func (m *model) compareVersions(k *modelKey, shown []block.Version, e evidence) 
 			return describe("is superseded", version)
 		}
 	}
+	// A state has the writes of its ancestors of format 1, although it may lack the names that they have superseded.
+	isRequired := func(b *modelBlock) bool {
+		return e.history.Test(b.index) && (!e.doubtful.Test(b.index) || !m.miscounted.Test(b.index))
+	}
 	for _, known := range k.versions {
-		if !e.mayHaveAny(known.superseders) && e.hasAny(known.adders) && !slices.Contains(shown, known.Version) && !m.mayBeLost(known, shown, e.doubtful) {
+		if !e.mayHaveAny(known.superseders) && slices.ContainsFunc(known.adders, isRequired) && !slices.Contains(shown, known.Version) && !m.mayBeLost(known, shown, e.doubtful) {
 			return describe("is absent", known.Version)
 		}
 	}

@@ -88,7 +88,7 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 	}
 	for _, write := range writes {
 		written := s.model.byHash[write.Hash]
-		if write.Err == nil && (written == nil || !n.observed.visible.Test(written.index) || !written.history.IsSuperSet(seen.Difference(n.findDoubtfulBlocks()))) {
+		if write.Err == nil && (written == nil || !n.observed.visible.Test(written.index) || !written.history.IsSuperSet(seen.Difference(n.findMiscountedBlocks()))) {
 			s.failf("%s acknowledged block %x, which is not visible or does not link all that was visible", n.name, write.Hash[:3])
 		} else if write.Err == nil {
 			n.observed.unreplicatedWrites = append(n.observed.unreplicatedWrites, acknowledgedWrite{written, write.Position, s.now})
