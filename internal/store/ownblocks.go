@@ -365,7 +365,7 @@ func (s *Store) RestoreOwnBlocks(p *pack.Pack) error {
 	}
 	var packs []*pack.Pack
 	for _, span := range s.journal.ListMissing(s.journal.GetProgress().PeerNumber) {
-		selected, err := selectSpan(p, span)
+		selected, err := s.selectSpan(p, span)
 		if err != nil {
 			return err
 		}
@@ -378,14 +378,20 @@ func (s *Store) RestoreOwnBlocks(p *pack.Pack) error {
 }
 
 // selectSpan returns the blocks of span in p, as packs of consecutive ones.
-func selectSpan(p *pack.Pack, span journal.Span) (packs []*pack.Pack, err error) {
+// It omits a clone's block with the last dot of the run, which would hide that the run's own block is destroyed.
+func (s *Store) selectSpan(p *pack.Pack, span journal.Span) (packs []*pack.Pack, err error) {
+	run, _ := s.journal.FindRun(span.Writer)
+	isSelected := func(index int) bool {
+		ref := p.GetBlockLink(index).Ref()
+		return span.Contains(ref.Dot) && (ref.Dot != run.Last.Dot || ref.ID == run.Last.ID || run.Last.ID == block.ID{})
+	}
 	for first := 0; first < p.Len(); first++ {
 		next, end := p.GetBlockLink(first).Dot, first
-		if !span.Contains(next) {
+		if !isSelected(first) {
 			continue
 		}
 		selected, err := p.Select(func(index int) bool {
-			if index < first || p.GetBlockLink(index).Dot != next || !span.Contains(next) {
+			if index < first || p.GetBlockLink(index).Dot != next || !isSelected(index) {
 				return false
 			}
 			next.Sequence, end = next.Sequence+1, index
@@ -452,7 +458,7 @@ func (s *Store) refillSpan(span journal.Span, limit SpaceLevel) error {
 				} else if err != nil {
 					return err
 				}
-				packs, err := selectSpan(source.Pack, span)
+				packs, err := s.selectSpan(source.Pack, span)
 				if err != nil {
 					return err
 				}

@@ -385,6 +385,22 @@ func TestDestroyedWriteIsReportedBesideTheBranchOfAClone(t *testing.T) {
 	}
 }
 
+// The log has a clone's block with the dot of the destroyed one, which is no copy of it.
+func TestJournalIsNotRefilledWithTheBlockOfAClone(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(100, 100)
+	f.store.close()
+	destroyed, branch := f.history.blocks[2], slices.Clone(f.history.blocks[:2])
+	f.destroyEverywhere(destroyed.Operations[0].Value[:32], 0)
+	branch = append(branch, f.history.addKeyedBlock(t, destroyed.Dot, "clone", branch[1].hash))
+	s := openBesideJournal(t, f.disk, branch...)
+	requireNoError(t, s.refillJournal(SpaceCritical))
+	requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: destroyed.Dot.Writer, First: destroyed.Dot.Sequence}))
+	if requireNoError(t, s.CarryJournal(false)); s.GetLoss().LostCount != 1 {
+		t.Errorf("the loss is %+v, expected 1 block", s.GetLoss())
+	}
+}
+
 // A store with a hole cannot look the destroyed block up, and its context counts a clone's block with that dot.
 func TestDestroyedLastWriteIsReportedUnderThePrunedBranchOfAClone(t *testing.T) {
 	for cloneCount := 1; cloneCount <= 2; cloneCount++ {
