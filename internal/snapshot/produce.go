@@ -25,6 +25,8 @@ type Producer struct {
 	source *store.Store
 	pin    *store.Pin
 	base   *dag.Ancestors
+	// isBaseSufficient says that every key which has changed outside base has an entry there.
+	isBaseSufficient bool
 	// remaining is the request without the chunks that have been started.
 	remaining Request
 	// scanner, if set, has passed the keys up to scannedKey. names is set with it.
@@ -50,7 +52,11 @@ func NewProducer(source *store.Store, pin *store.Pin, request Request) (*Produce
 	if err != nil {
 		return nil, err
 	}
-	return &Producer{source: source, pin: pin, base: base, remaining: request}, nil
+	removalEnd, err := source.ReadRemovalEnd()
+	if err != nil {
+		return nil, err
+	}
+	return &Producer{source: source, pin: pin, base: base, isBaseSufficient: base.IsExact && base.Floor() >= removalEnd, remaining: request}, nil
 }
 
 // EstimateFraction returns about which part of the state precedes the next chunk. Chunks that were only read ahead do not count.
@@ -72,7 +78,7 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 		digests, err := p.pin.ReadRangeDigests(p.remaining.After, maxDigestRanges)
 		return encodeDigests(p.remaining.After, digests), true, err
 	}
-	if r := &p.remaining; !p.base.IsExact && len(r.Base) > 0 && r.Filter == nil {
+	if r := &p.remaining; !p.isBaseSufficient && len(r.Base) > 0 && r.Filter == nil {
 		return appendDigest(codec.AppendUints(nil, Format, kindNeedsFilter)), true, nil
 	}
 	for !p.isScanned && len(p.queue) <= readAheadCount {
@@ -111,7 +117,7 @@ func (p *Producer) isInBase(entry store.Entry) bool {
 }
 
 // selectEntries returns the versions and markers of a key that the request needs, or none if it has not changed.
-// Superseding a version writes a new one or a marker, so a key with none outside the base is unchanged.
+// A key with none outside the base is unchanged if isBaseSufficient. Otherwise the request has a filter, and its receiver verifies the result.
 func (p *Producer) selectEntries(key []byte, entries []store.Entry) []store.Entry {
 	r := &p.remaining
 	isUnchanged := func() bool {

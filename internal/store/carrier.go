@@ -29,6 +29,14 @@ type pendingVersion struct {
 	isDotless bool
 }
 
+// isLive reports whether a version of key is live after p and committed, the live versions of the latest commit.
+func (p pendingVersions) isLive(key []byte, version block.Version, committed []Entry) bool {
+	if written, isPending := p[carriedVersion{string(key), version}]; isPending {
+		return written.operation != nil
+	}
+	return hasVersion(committed, version)
+}
+
 // addCarryOutcomes adds to record the outcome of each operation of its carriers, and of its originals that follow their carriers.
 // So it does for the blocks with repeated dots, whose versions a state merge may have brought. The caller holds commitMutex.
 func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) error {
@@ -42,6 +50,7 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 	if err := merged.DecodeValues(); err != nil {
 		return err
 	}
+	var removalEnd uint64
 	pending, committed := make(pendingVersions), new(committedKeys)
 	defer committed.close()
 	for index := range merged.Blocks {
@@ -59,6 +68,9 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				// No feed, revert or digest would show that a peer's carrier has replaced the content of a live version.
 				if outcome == state.OutcomeRepeated && content.IsCarrier() && !record.IsLocal && s.hasOtherContent(content, i, live, pending) {
 					outcome = state.OutcomeObsolete
+				}
+				if outcome == state.OutcomeObsolete && slices.ContainsFunc(operation.Supersedes, func(version block.Version) bool { return pending.isLive(operation.Key, version, live) }) {
+					removalEnd = merged.First + uint64(index) + 1
 				}
 			}
 			if outcomes = append(outcomes, byte(outcome)); outcome != state.OutcomeObsolete {
@@ -83,6 +95,9 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 			}
 		}
 	}
+	if removalEnd > 0 {
+		record.Mutations = append(record.Mutations, makeRemovalEndMutation(removalEnd))
+	}
 	if hasNewOrigin {
 		record.Mutations = append(record.Mutations, origins.MakeMutation())
 	}
@@ -100,13 +115,7 @@ func (s *Store) findCarryOutcome(content *block.Block, hash *block.Hash, index i
 	if live, err = committed.findVersions(s.state, key); err != nil {
 		return 0, nil, err
 	}
-	isLive := func(version block.Version) bool {
-		if written, isPending := pending[carriedVersion{string(key), version}]; isPending {
-			return written.operation != nil
-		}
-		return slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version })
-	}
-	if isLive(version) {
+	if pending.isLive(key, version, live) {
 		return state.OutcomeRepeated, live, nil
 	}
 	if content.IsCarrier() && content.Origin.IsAncestor {
