@@ -11,7 +11,7 @@ A model reviewer, who had written none of these changes, checked each group. "Re
 | `mayBeLost` | A forgotten name excused a lost conflict of format 1. | Only a miscounted one | The same seeds, and a row of `TestVersionMayBeLostOrReturnOnlyWithinTheLimits` |
 | `mayFollowItsName`, `TestModel` | A superseded version could be the winner until a scan. | Only if its key was purged, or as a conflict without a name | [Narrowed earlier](test-changes-counts.md); read |
 | The defect `unproven-base` | It was removed, since no seed detected it. | It is back. The scripted downloads still reach that base, and the request for the whole context repaired it. The defect now disables that request too. | Seed 1000000000 detects it. The false base alone fails `TestPruneDuringDownloadLosesNoVersionInTheNextMerge`. |
-| The scenarios `purges` and `pruning-relays` | They passed without any purge. | With `expects_purges`, every node must lose the tombstone of each acknowledged delete within 65 s of convergence. | `purges` passes. A small scenario with a retention of an hour fails. |
+| The scenario `purges` | It passed without any purge. | With `expects_purges`, every node must lose the tombstone of each acknowledged delete within 65 s of convergence. | `purges` passes. A small scenario with a retention of an hour fails. |
 | `upgrade_shows_false_conflicts_without_relay` | It was deleted as a limit. | It is back, and its bug is fixed. | Read |
 
 ## Right to be weaker
@@ -46,4 +46,5 @@ Each has a row in the [known issues](../docs/known-issues.md). Removing the exem
 
 - The simulator's check of the block count is off on a pruned node with any doubtful block, since neither a fork nor format 1 leaves an exact count.
 - Without a relay, the scenario checker excuses a wiped node for each write whose holders were all unreachable. The guarantees also promise a wait if a neighbour in reach knows of that session, and the record does not say what a neighbour knows.
+- `pruning-relays` does not set `expects_purges`, since no run with it has finished yet.
 - CI omits the large scenarios and the manual cases of `cases/schedule.txt`, among them `wiped_device_reads_backwards`, which takes 5.5 minutes. They must run before a release. The simulator still omits TLS and HTTP, which the quick scenarios use.

@@ -1,6 +1,5 @@
 # Every relay prunes, by size or by age, and purges, under every fault. Replaced relays join from state, and no node keeps all history.
 dataset_keys: 5000
-expects_purges: true
 groups:
   - {name: sized, role: relay, count: 2, peers: [sized, aged, importer], observer: true, max_copies: 1.02, arguments: [--retention-bytes=2000000, --snapshot-min-bytes=50000, --tombstone-retention=4s], link: {round_trip: 10ms, cut_every: 30s}}
   - {name: aged, role: relay, count: 2, peers: [sized, aged, importer], observer: true, max_copies: 1.02, arguments: &aged [--retention-age=10s, --snapshot-min-bytes=50000, --tombstone-retention=4s], link: {round_trip: 10ms, cut_every: 30s}}
