@@ -50,7 +50,6 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 	if err := merged.DecodeValues(); err != nil {
 		return err
 	}
-	var removalEnd uint64
 	pending, committed := make(pendingVersions), new(committedKeys)
 	defer committed.close()
 	for index := range merged.Blocks {
@@ -69,9 +68,7 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				if outcome == state.OutcomeRepeated && content.IsCarrier() && !record.IsLocal && s.hasOtherContent(content, i, live, pending) {
 					outcome = state.OutcomeObsolete
 				}
-				if outcome == state.OutcomeObsolete && slices.ContainsFunc(operation.Supersedes, func(version block.Version) bool { return pending.isLive(operation.Key, version, live) }) {
-					removalEnd = merged.First + uint64(index) + 1
-				}
+				record.Mutations = pending.appendRemovalEnd(record.Mutations, outcome, &operation, live, merged.First+uint64(index)+1)
 			}
 			if outcomes = append(outcomes, byte(outcome)); outcome != state.OutcomeObsolete {
 				pending[written] = pendingVersion{content.Author, &content.Operations[i], content.GetOriginalDot().IsLegacy()}
@@ -94,9 +91,6 @@ func (s *Store) addCarryOutcomes(record *mergelog.Record, repeated []block.Dot) 
 				origins, hasNewOrigin = origins.Add(content.Origin.Dot), true
 			}
 		}
-	}
-	if removalEnd > 0 {
-		record.Mutations = append(record.Mutations, makeRemovalEndMutation(removalEnd))
 	}
 	if hasNewOrigin {
 		record.Mutations = append(record.Mutations, origins.MakeMutation())
