@@ -78,3 +78,29 @@ func TestFloorRemovesNoUnsentEditOfAClonedAuthor(t *testing.T) {
 		return len(author.listVersions("order/0")) == 2 && slices.Equal(relay.listVersions("order/0"), author.listVersions("order/0"))
 	})
 }
+
+// The clone has overwritten an edit from before the fork. The author and the relay have the same versions, floors and counts as in the test above.
+func TestKnownFaultClonedAuthorRevivesItsOverwrittenEdit(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, author, clone := network.addNode("relay", true), network.addAuthor(), network.addNode("clone", false)
+	author.writeAsClone("order", 1)
+	edit := author.listVersions("order/0")[0]
+	last := author.store.View().Heads[0].Dot
+	clone.copyLog(author)
+	author.writeAsClone("other", 1)
+	for index := range uint64(2 * names.KeptCount) {
+		clone.writeBlock(block.Dot{Writer: last.Writer, Sequence: last.Sequence + 1 + index}, edit.Time+1+index, "order/0")
+	}
+	relay.copyLog(clone)
+	relay.pruneLog()
+	_, err := relay.store.ForgetSuperseded(nil)
+	requireNoError(t, err)
+	expected := relay.listVersions("order/0")
+	if len(expected) != 1 {
+		t.Fatalf("the relay has the versions %v, expected only the clone's last write", expected)
+	}
+	network.connect(author, relay)
+	network.maintainUntil(2*time.Minute, "the author has the clone's last write", func() bool { return slices.Contains(author.listVersions("order/0"), expected[0]) })
+	expectFailure(t, !slices.Contains(author.listVersions("order/0"), edit), "an overwritten edit is a conflict")
+}
