@@ -153,6 +153,9 @@ func WithTimeout(timeout time.Duration) Option { return withParameter("timeout",
 // WithOverwrite sets dagkv.Operation.Overwrite for each line of Import.
 func WithOverwrite() Option { return withParameter("overwrite", "true") }
 
+// WithDocuments makes Import store a changed JSON object with stamps, so that offline patches of the earlier object merge with it.
+func WithDocuments() Option { return withParameter("documents", "true") }
+
 // WithSkipRefused makes Import continue after a line that the state of its key refuses. It then fails at the end, and Error.Skipped has such lines.
 func WithSkipRefused() Option { return withParameter("skip_refused", "true") }
 

@@ -144,6 +144,9 @@ func (r *importRequest) sendLines(ctx context.Context, session *session, lines i
 	if r.overwrites {
 		options = append(options, client.WithOverwrite())
 	}
+	if r.options.KeyTemplate != "" || r.options.Format == importfile.FormatCouchDB || r.options.Format == importfile.FormatMongoDB {
+		options = append(options, client.WithDocuments())
+	}
 	return session.Import(ctx, lines, r.batchSize, options...)
 }
 

@@ -24,7 +24,7 @@ type stampDecoder struct {
 
 var stampFieldNames = [...]string{
 	"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", "recent",
-	"undone_times", "object", "row", revertStampName,
+	"undone_times", "replaced", "object", "row", revertStampName,
 }
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
@@ -57,6 +57,7 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 	d.digests = digestStamps{s.readDigest(getField("object")), s.readDigest(getField("row"))}
 	s.readUndoneOrigins(getField("undone"))
 	s.readUndoneTimes(getField("undone_times"))
+	s.readReplacedOrigins(getField("replaced"))
 	s.readWriters(getField("writers"), getField("last"))
 	s.visitElements(getField("recent"), s.readRecentTimes)
 	var root entry

@@ -63,8 +63,10 @@ type Document struct {
 	undoneOrigins []Origin
 	// undoneTimes has the times of the further reverted puts and deletes, which undoneOrigins omits.
 	undoneTimes timeRange
-	members     memberList
-	vector      versionVector
+	// replacedOrigins are the earlier objects whose late patches merge with an imported row, the newest first. It is never modified.
+	replacedOrigins []replacedOrigin
+	members         memberList
+	vector          versionVector
 	// lastEdits has the dot of the patch that wrote each merged version.
 	lastEdits   []Dot
 	revertStamp *RevertStamp
@@ -145,13 +147,16 @@ func MayHaveConflicts(value []byte) bool {
 func (d *Document) HasStamps() bool { return d.hasStamps }
 
 // IsPatched reports whether d has an edit that is not part of its origin.
-func (d *Document) IsPatched() bool {
+func (d *Document) IsPatched() bool { return len(d.vector.dots) > 0 || d.hasLegacyEdits() }
+
+// hasLegacyEdits reports whether d has stamps of release 47eee03.
+func (d *Document) hasLegacyEdits() bool {
 	for _, member := range d.members.All() {
 		if member.getLegacyDot() != baseDot {
 			return true
 		}
 	}
-	return len(d.vector.dots) > 0
+	return false
 }
 
 // GetLastEditTime returns the time of the patch that wrote the parsed version, as in Conflict.Time, or 0 for a value that was put.

@@ -33,6 +33,7 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	e.appendText(`"` + StampsName + `":{`).appendRevertStamp(d.revertStamp)
 	e.appendText(`"base":`).appendOrigin(d.origin).appendUndoneOrigins(d.undoneOrigins)
 	e.appendUndoneTimes(d.undoneTimes)
+	e.appendReplacedOrigins(d.replacedOrigins)
 	e.appendDigest("object", d.digests.object).appendDigest("row", d.digests.row)
 	e.appendLegacyStamps(&d.members)
 	e.appendWriters(d.lastEdits)

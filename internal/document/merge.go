@@ -8,7 +8,7 @@ import (
 )
 
 // Merge adds a live version that lost to the one that d was parsed from. It reports false for a version that stays a conflict as a whole:
-// one of another origin, unless one of the two has undone that of the other, or one that is not a document. d does not alias value afterwards.
+// one of another origin, unless one of the two has undone or replaced that of the other, or one that is not a document. d does not alias value afterwards.
 func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err error) {
 	var other Document
 	if other.Parse(value, versionTime) != nil {
@@ -16,7 +16,9 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 	}
 	if d.origin.Matches(other.origin) {
 		d.origin.checksum, d.origin.author = cmp.Or(d.origin.checksum, other.origin.checksum), cmp.Or(d.origin.author, other.origin.author)
-		d.digests.mergeStamps(other.digests)
+		if d.digests.mergeStamps(other.digests); d.replacedOrigins == nil {
+			d.replacedOrigins = other.replacedOrigins
+		}
 	} else if !d.alignOrigins(&other, value, versionTime) {
 		return false, nil
 	}

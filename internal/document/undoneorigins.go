@@ -97,27 +97,27 @@ func (d *Document) AddUndoneEdits(edits EditSet) {
 
 // canAdopt reports whether other is a patch of an origin that d has undone. The stamps of release 47eee03 do not tell which edits d has seen.
 func (d *Document) canAdopt(other *Document) bool {
-	for _, member := range other.members.All() {
-		if member.getLegacyDot() != baseDot {
-			return false
-		}
-	}
 	// A version that stays live beside the patch that has merged it is no sign of a cloned writer.
 	isMerged := d.HasUndoneTime(other.origin) && len(other.lastEdits) > 0 && len(d.listCoveredWriters(other.lastEdits)) == len(other.lastEdits)
-	return other.IsPatched() && !isMerged && d.HasUndoneOrigin(other.origin)
+	return other.IsPatched() && !other.hasLegacyEdits() && !isMerged && d.HasUndoneOrigin(other.origin)
 }
 
 // alignOrigins prepares the merge of other, which is parsed from value, and has another origin than d. It reports false if they do not merge.
-// Otherwise d is then the one that has undone the origin of other, and other has only the entries of its patches.
+// Otherwise d is then the one that has undone or replaced the origin of other, and other has only the entries of its patches.
 func (d *Document) alignOrigins(other *Document, value []byte, versionTime uint64) bool {
-	if !d.canAdopt(other) {
-		if !other.canAdopt(d) || other.Parse(bytes.Clone(value), versionTime) != nil {
+	if !d.canAdopt(other) && !d.canAdoptReplaced(other) {
+		if !other.canAdopt(d) && !other.canAdoptReplaced(d) || other.Parse(bytes.Clone(value), versionTime) != nil {
 			return false
 		}
 		*d, *other = *other, *d
 	}
+	isChanged := d.listChangedNames(other.origin)
 	for _, member := range other.members.All() {
-		transferEdits(d.members.ensureCopy(member), member, causalContext{vector: &d.vector}, -1)
+		if isChanged[string(member.name)] {
+			member.removeBaseLeaves() // The edits are concurrent with the leaves of the row, so those stay.
+		} else {
+			transferEdits(d.members.ensureCopy(member), member, causalContext{vector: &d.vector}, -1)
+		}
 	}
 	return true
 }

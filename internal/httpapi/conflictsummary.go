@@ -114,7 +114,7 @@ func describeConflict(ctx context.Context, node *dagkv.Node, key string) (confli
 		}
 		if len(entry.Authors) == 0 {
 			var winner document.Document
-			entry.Time, entry.IsMerged = version.Time, winner.Parse(version.Value, 0) == nil && winner.IsPatched()
+			entry.Time, entry.IsMerged = version.Time, winner.Parse(version.Value, 0) == nil && (winner.IsPatched() || winner.AcceptsOtherOrigins())
 		}
 		entry.Authors = append(entry.Authors, version.Author)
 	}

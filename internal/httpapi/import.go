@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/keyvalue"
 	"github.com/norvane/dagkv/internal/remotecall"
 )
 
@@ -38,6 +39,10 @@ func (s *Server) handleImport(x *exchange) error {
 		return err
 	}
 	skipsRefused, err := x.parseBoolean("skip_refused")
+	if err != nil {
+		return err
+	}
+	hasDocuments, err := x.parseBoolean("documents")
 	if err != nil {
 		return err
 	}
@@ -75,6 +80,9 @@ func (s *Server) handleImport(x *exchange) error {
 	var reportSkip func(int, error)
 	if skipsRefused {
 		reportSkip = parser.recordSkip
+	}
+	if hasDocuments {
+		ctx = keyvalue.WithDocumentRows(ctx)
 	}
 	count, err := x.node.ImportWithSkips(remotecall.WithStart(ctx, start), parser.yieldOperations, batchSize, reportSkip)
 	if err != nil || parser.skippedCount > 0 {

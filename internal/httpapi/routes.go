@@ -78,7 +78,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/acknowledge-loss", ofDataset, methods{post: {admin, s.handleAcknowledgeLoss}}, []string{"attachments"}},
 		{"/v1/force-ready", ofDataset | acrossDatasets | defaultsToAll, methods{post: {admin, s.handleForceReady}}, nil},
 		{"/v1/batch", ofDataset, methods{post: {write, s.handleBatch}}, writeParameters},
-		{"/v1/import", ofDataset, methods{post: {write, s.handleImport}}, append([]string{"batch_size", "overwrite", "skip_refused"}, writeParameters...)},
+		{"/v1/import", ofDataset, methods{post: {write, s.handleImport}}, append([]string{"batch_size", "documents", "overwrite", "skip_refused"}, writeParameters...)},
 		{"/v1/ticket", ofDataset, methods{get: {write, s.handleGetTicket}}, nil},
 		{"/v1/watch", ofDataset, methods{get: {read, s.handleWatch}}, []string{"prefix", "cursor", "conflicts", "raw"}},
 		{"/v1/changes", ofDataset | acrossDatasets, methods{get: {read, s.handleChanges}, post: {read, s.handleLongCursor}},

@@ -257,8 +257,8 @@ func mergeVersions(merged *document.Document, winnerValue []byte, live []store.E
 		return nil, err
 	}
 	unmerged, err = mergeLosers(merged, live[1:], readContent)
-	if err == nil && merged.HasUndoneOrigins() {
-		unmerged, err = mergeLosers(merged, unmerged, readContent) // A late patch of an undone put merges only after a version that names that put.
+	if err == nil && merged.AcceptsOtherOrigins() {
+		unmerged, err = mergeLosers(merged, unmerged, readContent) // A late patch of an undone or replaced put merges only after a version that names that put.
 	}
 	if err == nil && merged.HasUndoneTimes() && len(live) > 1 {
 		return addUncertainVersions(merged, winnerValue, live, unmerged, readContent)

@@ -32,6 +32,14 @@ const (
 	resultBytesPerConfirmedKey, maxConfirmedKeys = 256, 1 << 21
 )
 
+type documentRowsKey struct{}
+
+// WithDocumentRows returns a child of ctx with which Import takes each JSON object for the next state of a document.
+// The patches that the node has yet to receive then merge with a changed row, at the cost of stamps.
+func WithDocumentRows(ctx context.Context) context.Context {
+	return context.WithValue(ctx, documentRowsKey{}, true)
+}
+
 // Import implements dagkv.Node.Import, and dagkv.Node.ImportWithSkips unless reportSkippedRow is nil.
 func (t *Table) Import(
 	ctx context.Context, operations iter.Seq2[api.Operation, error], batchSize int, reportSkippedRow func(index int, err error),
@@ -46,7 +54,7 @@ func (t *Table) Import(
 		return 0, err
 	}
 	im := &importer{table: t, batchSize: batchSize, raceGuard: t.NewRaceGuard(ctx), reportSkippedRow: reportSkippedRow, firstPatchPosition: math.MaxUint64}
-	im.backdatedKeys = make(map[string]bool)
+	im.backdatedKeys, im.hasDocumentRows = make(map[string]bool), ctx.Value(documentRowsKey{}) != nil
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			im.mutex.Lock()
@@ -81,6 +89,8 @@ type importer struct {
 	batchSize        int
 	raceGuard        *store.RaceGuard
 	reportSkippedRow func(index int, err error)
+	// hasDocumentRows is set by WithDocumentRows.
+	hasDocumentRows bool
 
 	// mutex guards the next fields against delayTimer, which commits the complete batches of a slow input.
 	mutex      sync.Mutex

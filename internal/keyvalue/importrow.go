@@ -31,11 +31,26 @@ func (p *importPlanner) prepareRow(ctx context.Context, operation *store.Operati
 		case p.importer.ownBlocks.hasAllValues(live):
 			operation.Condition = p.importer.ownBlocks.hasAllValues
 		default:
-			isSkipped, err = p.checkImportedRow(row, live)
+			if isSkipped, err = p.checkImportedRow(row, live); !isSkipped && err == nil && p.importer.hasDocumentRows {
+				err = p.stampReplacedOrigin(operation, live[0])
+			}
 		}
 		return err
 	})
 	return isSkipped, err
+}
+
+// stampReplacedOrigin lets the late patches of winner merge with the value of operation.
+func (p *importPlanner) stampReplacedOrigin(operation *store.Operation, winner store.Entry) error {
+	if operation.Deleted || winner.Deleted {
+		return nil
+	}
+	content, err := p.importer.table.Store.ReadContent(operation.Key, winner)
+	var replaced document.Document
+	if err == nil && replaced.Parse(content.Value, winner.Version.Time) == nil {
+		operation.Value = replaced.ReplaceByRow(operation.Value, p.patcher.startTime.UnixMilli(), api.MaxValueBytes)
+	}
+	return err
 }
 
 // readRowVersions passes the live versions of operation's key to use, also if it has none, and makes them its condition.

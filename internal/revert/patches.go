@@ -41,6 +41,11 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
 	d.earlierReverts = make(map[document.Origin]block.Version)
 	stamp := &document.RevertStamp{Author: r.options.Author, SinceMillis: r.getSinceMillis()}
+	if merged.IsPatched() {
+		if err := d.findImportedOrigin(); err != nil {
+			return "", err
+		}
+	}
 	if err := d.findRestoredOrigin(); err != nil {
 		return "", err
 	}
@@ -50,7 +55,7 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 	}
 	if isPlainTarget && len(live) == 1 && !undone.hasRestoredOrigin && live[0].Version != target.BlockVersion {
 		d.heads = []block.Version{target.BlockVersion} // No unselected patch builds on it, since that would be the target.
-	} else if err := d.mergeHeads(operation.Kept); err != nil {
+	} else if err := d.mergeHeads(); err != nil {
 		return "", err
 	} else if err := d.undoPatches(); err != nil {
 		return "", err
@@ -101,8 +106,9 @@ func (d *documentReverter) parseVersion(parsed *document.Document, step *keyhist
 	return !step.Deleted && parsed.Parse(step.Value, step.BlockVersion.Time) == nil && d.origin.Matches(parsed.GetOrigin())
 }
 
-// mergeHeads takes the unselected live versions, among which are the late patches of an earlier revert.
-func (d *documentReverter) mergeHeads(unselected []block.Version) error {
+// mergeHeads sets d.heads and their merge, with the late patches of an earlier revert or of an imported row.
+func (d *documentReverter) mergeHeads() error {
+	var otherOrigins []block.Version
 	walk, err := d.startWalk(d.key, d.live)
 	if err != nil {
 		return err
@@ -115,12 +121,15 @@ func (d *documentReverter) mergeHeads(unselected []block.Version) error {
 		case err != nil:
 			return err
 		case step == nil:
-			late, err := d.mergeLatePatches(d.reversion.Document, unselected)
+			late, err := d.mergeLatePatches(d.reversion.Document, otherOrigins)
 			d.heads = append(d.heads, late...)
 			return err
 		case !step.HasContent:
 			return errHistoryPruned
 		case !d.parseVersion(&parsed, step):
+			if isCertain {
+				otherOrigins = append(otherOrigins, step.BlockVersion)
+			}
 			continue
 		case !isCertain:
 			return errHistoryPruned

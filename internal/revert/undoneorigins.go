@@ -9,6 +9,25 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
+// findImportedOrigin replaces d.origin by that of an imported row that has replaced it, and would be live without the selected writes.
+// The target is then a late patch of the object before that row.
+func (d *documentReverter) findImportedOrigin() error {
+	walk, err := d.startWalk(d.key, d.live)
+	if err != nil {
+		return err
+	}
+	var parsed document.Document
+	for {
+		step, isCertain, err := walk.findNext()
+		if step == nil || err != nil {
+			return err
+		}
+		if isCertain && parsed.Parse(step.Value, step.BlockVersion.Time) == nil && parsed.HasReplacedOrigin(d.origin) {
+			d.origin = parsed.GetOrigin()
+		}
+	}
+}
+
 // findRestoredOrigin replaces d.origin by that of a live version in which an earlier revert has undone it. The target is then a late patch of a reverted put.
 func (d *documentReverter) findRestoredOrigin() error {
 	var parsed document.Document
@@ -115,19 +134,19 @@ func (u *undoneWrites) addToDocument(restored *document.Document, author string)
 	restored.AddUndoneOrigins(u.origins...)
 	restored.AddUndoneTimes(author, u.firstUnreadTime, u.lastUnreadTime)
 	for origin, edits := range u.edits {
-		if restored.HasUndoneOrigin(origin) {
+		if restored.AcceptsPatchesOf(origin) {
 			restored.AddUndoneEdits(edits)
 		}
 	}
 }
 
-// mergeLatePatches adds to merged those of versions that are patches of an origin which it has undone, and returns those that need not stay conflicts.
+// mergeLatePatches adds to merged those of versions that are patches of an origin which it has undone or replaced, and returns those that need not stay conflicts.
 func (d *documentReverter) mergeLatePatches(merged *document.Document, versions []block.Version) (late []block.Version, err error) {
 	var parsed document.Document
-	for i := 0; i < len(versions) && merged.HasUndoneOrigins(); i++ {
+	for i := 0; i < len(versions) && merged.AcceptsOtherOrigins(); i++ {
 		step, err := d.readContent(versions[i])
 		isMerged := false
-		if err == nil && parsed.Parse(step.Value, versions[i].Time) == nil && merged.HasUndoneOrigin(parsed.GetOrigin()) {
+		if err == nil && parsed.Parse(step.Value, versions[i].Time) == nil && merged.AcceptsPatchesOf(parsed.GetOrigin()) {
 			isMerged, err = merged.Merge(step.Value, versions[i].Time)
 		}
 		if err != nil {
@@ -139,9 +158,9 @@ func (d *documentReverter) mergeLatePatches(merged *document.Document, versions 
 	return late, nil
 }
 
-// findEarlierRevert returns the first ancestor of d.heads that has undone origin, or the zero version.
+// findEarlierRevert returns the first ancestor of d.heads that has undone or replaced origin, or the zero version.
 func (d *documentReverter) findEarlierRevert(origin document.Origin) (found block.Version, err error) {
-	if found, isKnown := d.earlierReverts[origin]; isKnown || !d.reversion.Document.HasUndoneOrigin(origin) {
+	if found, isKnown := d.earlierReverts[origin]; isKnown || !d.reversion.Document.AcceptsPatchesOf(origin) {
 		return found, nil
 	}
 	var parsed document.Document
@@ -150,7 +169,7 @@ func (d *documentReverter) findEarlierRevert(origin document.Origin) (found bloc
 		if err != nil {
 			return block.Version{}, err
 		}
-		if candidates = candidates[1:]; d.parseVersion(&parsed, &step) && parsed.HasUndoneOrigin(origin) {
+		if candidates = candidates[1:]; d.parseVersion(&parsed, &step) && parsed.AcceptsPatchesOf(origin) {
 			found, candidates = step.BlockVersion, slices.Clone(step.SupersededVersions)
 		}
 	}
