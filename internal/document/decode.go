@@ -20,11 +20,13 @@ type stampDecoder struct {
 	hasFailed bool
 	// nodeCount bounds the memory of paths that are not in the visible object.
 	nodeCount int
+	// undoneOrigins are those that readUndoneMarker has found.
+	undoneOrigins []Origin
 }
 
 var stampFieldNames = [...]string{
-	"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "undone", "recent",
-	"undone_times", "replaced", "object", "row", revertStampName,
+	"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "recent",
+	"replaced", "object", "row", revertStampName,
 }
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
@@ -55,8 +57,6 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 	}
 	d.origin, d.revertStamp = s.readOrigin(getField("base")), s.readRevertStamp(getField(revertStampName))
 	d.digests = digestStamps{s.readDigest(getField("object")), s.readDigest(getField("row"))}
-	s.readUndoneOrigins(getField("undone"))
-	s.readUndoneTimes(getField("undone_times"))
 	s.readReplacedOrigins(getField("replaced"))
 	s.readWriters(getField("writers"), getField("last"))
 	s.visitElements(getField("recent"), s.readRecentTimes)
@@ -70,6 +70,7 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 		}
 	}
 	s.visitMembers(getField("dots"), s.readVisibleDot)
+	d.AddUndoneOrigins(s.undoneOrigins...)
 	s.visitMembers(getField("totals"), s.readTotals)
 	s.visitElements(getField("others"), s.readOther)
 	return !s.hasFailed
@@ -210,6 +211,9 @@ func (s *stampDecoder) findNode(path []byte) (found, parent *node) {
 
 // readVisibleDot reads the dot of a member and of the leaves that inherit it, or that of a removal.
 func (s *stampDecoder) readVisibleDot(stamp node) {
+	if s.readUndoneMarker(stamp) {
+		return
+	}
 	e := s.readDot(s.readTuple(stamp.value))
 	found, parent := s.findNode(stamp.name)
 	s.check(found.branch == nil)

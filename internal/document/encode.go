@@ -31,8 +31,7 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 		e.appendText(",")
 	}
 	e.appendText(`"` + StampsName + `":{`).appendRevertStamp(d.revertStamp)
-	e.appendText(`"base":`).appendOrigin(d.origin).appendUndoneOrigins(d.undoneOrigins)
-	e.appendUndoneTimes(d.undoneTimes)
+	e.appendText(`"base":`).appendOrigin(d.origin)
 	e.appendReplacedOrigins(d.replacedOrigins)
 	e.appendDigest("object", d.digests.object).appendDigest("row", d.digests.row)
 	e.appendLegacyStamps(&d.members)
@@ -42,7 +41,10 @@ func (d *Document) EncodeStored(maxBytes int) ([]byte, error) {
 	if compareStamps(&root, &entry{}) != 0 {
 		e.appendText(`,"root":`).appendDot(root.dot, root.rank).appendText("]")
 	}
-	e.appendSection(`,"dots":{`, "}", func() { e.appendDots(&d.members, nil, root) })
+	e.appendSection(`,"dots":{`, "}", func() {
+		e.appendUndoneMarkers(d)
+		e.appendDots(&d.members, nil, root)
+	})
 	e.appendSection(`,"totals":{`, "}", func() { visitNodes(&d.members, nil, e.appendTotals) })
 	e.appendSection(`,"others":[`, "]", func() { visitNodes(&d.members, nil, e.appendOthers) })
 	if e.appendText("}}"); e.isFull() {

@@ -153,34 +153,3 @@ func transferEdits(target, source *node, seen causalContext, ancestorRank int64)
 	targetBranch.removeEntries(func(e *entry) bool { return isBase(e) && int64(e.rank) <= max(greatestRank, ancestorRank) })
 	return greatestRank
 }
-
-// appendUndoneOrigins appends a comma and a member, or nothing without origins.
-func (e *stampEncoder) appendUndoneOrigins(origins []Origin) {
-	e.appendSection(`,"undone":[`, "]", func() {
-		for _, origin := range origins {
-			e.startItem().appendOrigin(origin)
-		}
-	})
-}
-
-func (s *stampDecoder) readUndoneOrigins(array []byte) {
-	s.visitElements(array, func(element []byte) {
-		if d := s.document; len(d.undoneOrigins) < MaxUndoneOrigins {
-			d.undoneOrigins = append(d.undoneOrigins, s.readOrigin(element))
-		}
-	})
-}
-
-// appendUndoneTimes appends a comma and a member, or nothing for an empty range.
-func (e *stampEncoder) appendUndoneTimes(times timeRange) {
-	if times.last > 0 {
-		e.appendText(`,"undone_times":[`).appendNumber(times.first).appendText(",").appendNumber(times.last).appendOptionalNumber(times.author).appendText("]")
-	}
-}
-
-func (s *stampDecoder) readUndoneTimes(array []byte) {
-	if array != nil {
-		tuple := s.readTuple(array)
-		s.document.undoneTimes.addRange(timeRange{s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime), s.readOptionalNumber(tuple[2])})
-	}
-}

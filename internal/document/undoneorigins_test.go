@@ -103,3 +103,22 @@ func listLeafRanks(d *Document) map[string]uint32 {
 	})
 	return ranks
 }
+
+func TestUndoneMarkersAreNoMembers(t *testing.T) {
+	const name = "_dagkv.undone.5.7"
+	d := mergeValues(t, patchValues(t, Dot{1, 100}, makePatch(`{"`+name+`":2}`), `{"a":1}`))
+	d.AddUndoneOrigins(Origin{time: 5, checksum: 7})
+	d.AddUndoneTimes("van", 20, 30)
+	stored, err := d.EncodeStored(maxStoredBytes)
+	requireNoError(t, err)
+	parsed := mergeValues(t, string(stored))
+	expectDocument(t, parsed, `{"a":1,"`+name+`":2}`, "")
+	for origin, expected := range map[Origin]bool{
+		{time: 5, checksum: 7}: true, {time: 5, checksum: 8}: false, {time: 25}: true, {time: 31}: false,
+		{time: 25, author: computeAuthorDigest([]byte("van"))}: true, {time: 25, author: computeAuthorDigest([]byte("cart"))}: false,
+	} {
+		if actual := parsed.HasUndoneOrigin(origin); actual != expected {
+			t.Errorf("HasUndoneOrigin(%v) is %t in %s, expected %t", origin, actual, stored, expected)
+		}
+	}
+}

@@ -15,7 +15,7 @@ They replace the leaves of the restored put, unless those have a higher rank. Th
 
 **Other places.** A later revert merges such patches too, so that it can undo them, and does not take them for edits of the patch that merged them.
 
-**Cost.** About 27 B per undone origin in each later version. A node of 2bb644c reads such versions as it always did, so until its upgrade it shows a late patch of a reverted put whole, where newer nodes merge it. Its patches drop `undone`.
+**Cost.** About 27 B per undone origin in each later version. A node of 2bb644c reads such versions as it always did, so until its upgrade it shows a late patch of a reverted put whole, where newer nodes merge it. Its patches [keep the list](fourth-release-drops-undone-origins.md).
 
 **Still open.** A late patch wins whole if it has stamps of 47eee03, or if the revert has deleted the key or restored something other than a UTF-8 object. Those values have no room for stamps.
 
