@@ -20,4 +20,12 @@ Join blocks exist in every release since the second, and have no feed line.
 **Still open.** The put supersedes the value if its node has not merged the block, as across a partition or after a snapshot that stands in for it, or runs 2bb644c. So does a request with a grace period, such as an import.
 Across a partition only a write of the row could prevent that. A call in the process of a dataset's only relay writes no block, since a ticket of a tablet's API is then the only other one. `--overwrite` avoids all of these.
 
-**Tests.** `cases/abandoned_writes/abandoned_put_on_other_relay_overwrites_later_import.py`, `TestSkippedRowDefeatsAnOlderTicketOfAnotherNode`.
+Three pairs of executions limit a fix across a partition:
+
+- The tablet receives the same input whether or not the import has run, so it must accept the put, and that supersedes the value.
+- The importing relay receives the same input whether or not a put is delayed anywhere. Some tablet of a fleet is always offline, so it would have to write every unchanged row, which the promise of the skip rules out.
+- The put's block is the same as that of an ordinary offline edit whose ticket follows the import, unless clocks decide. So the relay could only write the value again as a conflict of every offline edit that is concurrent with a skipped row, from a durable record of the skipped keys.
+
+The last is possible, and was not built. After a nightly import of a whole file, each edit of each offline tablet would conflict with the value that it has knowingly replaced.
+
+**Tests.** `abandoned_put_across_partition_overwrites_later_import` is an expected failure. The fix has `cases/abandoned_writes/abandoned_put_on_other_relay_overwrites_later_import.py`, `TestSkippedRowDefeatsAnOlderTicketOfAnotherNode`.
