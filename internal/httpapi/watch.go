@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"net/http"
 	"strings"
 	"sync"
@@ -84,14 +85,17 @@ func (s *Server) sendEvent(stream *eventStream, event *dagkv.Event, isRaw bool) 
 		stream.appendEvent(*event)
 		return nil
 	}
-	version := event.Version
-	lease, err := s.reserveValue(stream.exchange, &event.Record, isRaw, measureEvent)
+	seed := maphash.MakeSeed()
+	current, valueHash := event.Record, maphash.Bytes(seed, event.Value)
+	event.Value = nil // An event that waits holds no value.
+	lease, err := s.reserveValue(stream.exchange, &current, isRaw, measureEvent)
 	defer lease.Release()
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return err
 	}
-	// A winner that has replaced it during the wait has its own event later.
-	if event.Version == version {
+	// A value that has replaced it during the wait has its own event later. A version alone may differ without one, if a patch has lost to a put.
+	if current.Version == event.Version || maphash.Bytes(seed, current.Value) == valueHash {
+		event.Value = current.Value
 		stream.appendEvent(*event)
 		stream.flush("")
 	}
