@@ -28,4 +28,4 @@ The command asks for that with `documents=true` for the formats whose rows are d
 
 **Cost.** About 110 B per changed row, and 30 B for each of up to 7 earlier ones. Each read of that key parses it. New and unchanged rows cost nothing. A patch of one leaf of a nested object conflicts with the row if that has changed another leaf of the same top-level member.
 
-**Tests.** `plain_import_hides_offline_patch`, `TestOfflinePatchMergesWithChangedRows`, `TestOfflinePatchStaysWholeIfNoLeafCanReportItsConflictWithARow`, `TestRevertOfARowKeepsOfflinePatches`, `TestRevertUndoesAPatchThatHasMergedWithARow`, `fourth_release_imports_over_stamped_row`.
+**Tests.** `plain_import_hides_offline_patch`, `TestOfflinePatchMergesWithChangedRows`, `TestLatePatchOfAReplacedRowGivesWhatAPatchOfTheLastRowWould`, `TestOfflinePatchStaysWholeIfNoLeafCanReportItsConflictWithARow`, `TestRevertOfARowKeepsOfflinePatches`, `TestRevertUndoesAPatchThatHasMergedWithARow`, `fourth_release_imports_over_stamped_row`.
