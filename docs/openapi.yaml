@@ -487,6 +487,7 @@ paths:
       parameters:
         - {name: batch_size, in: query, description: Operations per block., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: overwrite, in: query, description: Sets overwrite in each operation., schema: {type: boolean}}
+        - {name: documents, in: query, description: Lets offline patches of the earlier object merge with a changed one., schema: {type: boolean}}
         - {name: skip_refused, in: query, description: "Continues after a line that the state of its key refuses, and ends with 412.", schema: {type: boolean}}
         - $ref: "#/components/parameters/Ticket"
         - $ref: "#/components/parameters/TicketAge"
