@@ -188,7 +188,7 @@ func (n *Node) scanMatches(ctx context.Context, options ScanOptions, newSource f
 	return func(yield func(indexMatch, error) bool) {
 		// queue has the matches that are read and not yet yielded.
 		var queue []indexMatch
-		// A query without an index reads all documents in one step, which must not delay the end of the run.
+		// A query without an index reads all documents for one match, which must not delay the end of the run.
 		runContext, cancel := ctx, func() {}
 		defer func() { cancel() }()
 		for _, err := range n.table.ScanSource(ctx, options, store.WithValue, func() keyvalue.RecordSource {

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/budget"
 	"github.com/norvane/dagkv/internal/instance"
+	"github.com/norvane/dagkv/internal/query"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -52,7 +54,10 @@ func (t *Table) ScanSource(ctx context.Context, options api.ScanOptions, filter 
 		scan := &openScan{table: t, filter: filter, reservedBytes: indexBlockBytes}
 		// A paused consumer and a busy one both get a time slice.
 		scan.client.BlockedCount.Store(1)
-		scan.client.Revoke = func() { go scan.suspend() }
+		scan.client.Revoke = func() {
+			scan.isRevoked.Store(true)
+			go scan.suspend()
+		}
 		defer scan.close()
 		records, isComplete, err := scan.open(ctx, options, newSource)
 		for _, record := range records {
@@ -82,6 +87,8 @@ type openScan struct {
 	table  *Table
 	filter store.Filter
 	client budget.Client
+	// isRevoked asks a long read, which holds the mutex, to give up lease.
+	isRevoked atomic.Bool
 
 	mutex   sync.Mutex
 	run     *instance.Run
@@ -189,7 +196,19 @@ func (s *openScan) readRecord(ctx context.Context) (record api.Record, err error
 }
 
 // readLeasedRecord is readRecord for a caller that holds the mutex.
-func (s *openScan) readLeasedRecord(ctx context.Context) (record api.Record, err error) {
+func (s *openScan) readLeasedRecord(ctx context.Context) (api.Record, error) {
+	for {
+		if record, err := s.readStep(ctx); !errors.Is(err, query.ErrUnfinished) {
+			return record, err
+		}
+		if s.isRevoked.Load() {
+			s.suspendLocked()
+		}
+	}
+}
+
+// readStep calls source once, under a lease.
+func (s *openScan) readStep(ctx context.Context) (record api.Record, err error) {
 	if s.failure != nil {
 		return api.Record{}, s.failure
 	}
@@ -230,6 +249,7 @@ func (s *openScan) suspendLocked() {
 	}
 	s.lease.Release()
 	s.lease = nil
+	s.isRevoked.Store(false)
 }
 
 func (s *openScan) closeScanner() {

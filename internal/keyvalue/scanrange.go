@@ -5,10 +5,11 @@ import (
 	"errors"
 
 	"github.com/norvane/dagkv/internal/api"
+	"github.com/norvane/dagkv/internal/query"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// RecordSource returns the next record of one scanner, or the zero Record at the end.
+// RecordSource returns the next record of one scanner, or the zero Record at the end. After query.ErrUnfinished it is called again.
 type RecordSource func(ctx context.Context, scanner *store.Scanner) (api.Record, error)
 
 // keyRange visits the keys that options selects, in its order.
@@ -20,7 +21,10 @@ type keyRange struct {
 }
 
 func (r *keyRange) readRecord(ctx context.Context, scanner *store.Scanner) (api.Record, error) {
-	for ctx.Err() == nil {
+	for keyCount := 0; ctx.Err() == nil; keyCount++ {
+		if keyCount == query.MaxKeysPerStep {
+			return api.Record{}, query.ErrUnfinished
+		}
 		key, live, err := r.readKey(scanner)
 		if key == nil || err != nil {
 			return api.Record{}, err

@@ -115,8 +115,11 @@ func (r *Round) ReadMatch(ctx context.Context, scanner *store.Scanner) (Match, e
 	if r.next = r.end; r.live.limit > 0 && r.matchCount == r.live.limit {
 		return Match{}, nil
 	}
-	r.matchCount++
-	return r.Reader.ReadMatch(ctx, scanner)
+	match, err := r.Reader.ReadMatch(ctx, scanner)
+	if err == nil {
+		r.matchCount++
+	}
+	return match, err
 }
 
 // readChange sets isFull if the log cannot tell the changes, or their keys do not fit the budget.

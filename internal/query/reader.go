@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/norvane/dagkv/internal/store"
@@ -9,6 +10,12 @@ import (
 
 // A page from an index costs one seek. One from a scan costs a pass over all documents, so it is larger if the budget allows.
 const indexPageBytes, scanPageBytes = 32 << 10, 1 << 20
+
+// MaxKeysPerStep bounds the keys that one read of a scanner visits without a result, so that the scan can give up its memory in between.
+const MaxKeysPerStep = 64
+
+// ErrUnfinished is a read that has visited MaxKeysPerStep keys without a result. The caller repeats it, and must not move the scanner meanwhile.
+var ErrUnfinished = errors.New("the read of the scanner is unfinished")
 
 // Match is a document of a result. From a live query, a nil Value says that the key has left the result.
 type Match struct {
@@ -31,6 +38,8 @@ type Reader struct {
 	candidates []candidate
 	maxCount   int
 	changes    *changedCandidates
+	// scannedPage has the candidates of a pass over all documents that is in progress.
+	scannedPage *page
 	// end is that of the scanner, from the first read on.
 	end         uint64
 	hasScanSlot bool
@@ -54,7 +63,7 @@ func (r *Reader) Close() {
 	}
 }
 
-// ReadMatch returns the next document in the order of the index, or the zero Match at the end.
+// ReadMatch returns the next document in the order of the index, or the zero Match at the end. It may return ErrUnfinished.
 func (r *Reader) ReadMatch(ctx context.Context, scanner *store.Scanner) (Match, error) {
 	for r.end = scanner.GetEnd(); len(r.candidates) > 0 || r.rest.lower < r.rest.upper; {
 		if len(r.candidates) == 0 {
@@ -90,15 +99,20 @@ func (r *Reader) readKey(ctx context.Context, scanner *store.Scanner, key string
 
 func (r *Reader) readPage(ctx context.Context, scanner *store.Scanner) error {
 	result := &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
-	isUsable, err := r.readIndex(ctx, scanner, result)
-	if err != nil {
-		return err
-	}
-	if !isUsable {
-		result = &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
-		if err := r.scanCandidates(ctx, scanner, result); err != nil {
+	if r.scannedPage == nil {
+		isUsable, err := r.readIndex(ctx, scanner, result)
+		if err == nil && !isUsable {
+			err = r.startScan(scanner)
+		}
+		if err != nil {
 			return err
 		}
+	}
+	if r.scannedPage != nil {
+		if err := r.scanCandidates(ctx, scanner, r.scannedPage); err != nil {
+			return err
+		}
+		result, r.scannedPage = r.scannedPage, nil
 	}
 	result.trim()
 	// Candidates that fail their check must not make each page short.
@@ -121,15 +135,21 @@ func (r *Reader) acquireScanSlot() bool {
 	return r.hasScanSlot
 }
 
-func (r *Reader) scanCandidates(ctx context.Context, scanner *store.Scanner, result *page) error {
+func (r *Reader) startScan(scanner *store.Scanner) error {
 	r.index.set.requestUpdate()
+	r.scannedPage = &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
 	if r.changes = nil; r.acquireScanSlot() {
-		result.maxBytes = scanPageBytes
+		r.scannedPage.maxBytes = scanPageBytes
 	}
-	if err := scanner.MoveTo(nil); err != nil {
-		return err
-	}
-	for ctx.Err() == nil {
+	return scanner.MoveTo(nil)
+}
+
+// scanCandidates continues the pass that startScan has begun.
+func (r *Reader) scanCandidates(ctx context.Context, scanner *store.Scanner, result *page) error {
+	for keyCount := 0; ctx.Err() == nil; keyCount++ {
+		if keyCount == MaxKeysPerStep {
+			return ErrUnfinished
+		}
 		key, live, err := scanner.Next()
 		if key == nil || err != nil {
 			return err
