@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // replaceWithBackup restores archive in place of the directory of the closed device name.
@@ -73,15 +74,22 @@ func TestBackupOmitsOnlyADatasetThatIsGivenUp(t *testing.T) {
 	}
 }
 
-// Release 2bb644c has archived a single dataset at the root, and without statements.
+// moveDatasetToRoot leaves only the dataset name in the directory of the closed device, at the root and without statements.
+// The backup of a single dataset has that layout in release 2bb644c.
+func (f *testFleet) moveDatasetToRoot(device, name string) {
+	f.t.Helper()
+	directory, moved := f.options[device].DataDirectory, filepath.Join(f.t.TempDir(), name)
+	requireNoError(f.t, errors.Join(os.Rename(f.getDatasetDirectory(device, name), moved), os.RemoveAll(directory), os.Rename(moved, directory)))
+}
+
 func TestAnotherDatasetIsNotServedAsTheDefault(t *testing.T) {
 	fleet := newDatasetFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	descriptor := fleet.signDescriptor("north", relay)
 	requireNoError(t, relay.AddStatement(descriptor))
 	putValue(t, waitForDataset(t, relay, "north"), "orders/1", "open")
-	directory, moved := fleet.options["relay"].DataDirectory, filepath.Join(t.TempDir(), "north")
-	requireNoError(t, errors.Join(relay.Close(), os.Rename(fleet.getDatasetDirectory("relay", "north"), moved), os.RemoveAll(directory), os.Rename(moved, directory)))
+	requireNoError(t, relay.Close())
+	fleet.moveDatasetToRoot("relay", "north")
 	relay = fleet.openForced("relay", identity.RoleRelay)
 	requireNoError(t, relay.AddStatement(descriptor))
 	if _, err := relay.Dataset(dagkv.DefaultDataset); err == nil || !strings.Contains(err.Error(), `holds the dataset "north"`) {
@@ -95,6 +103,17 @@ func TestAnotherDatasetIsNotServedAsTheDefault(t *testing.T) {
 	if count := tablet.Status().Counters.BlocksReceived; count > 0 {
 		t.Errorf("the tablet has %d blocks, expected 0", count)
 	}
+}
+
+// Without a descriptor, that archive equals one of a fleet that has only the default dataset.
+func TestKnownFaultUnnamedDatasetIsServedAsTheDefault(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, fleet.createDataset("north", relay), "orders/1", "open")
+	requireNoError(t, relay.Close())
+	fleet.moveDatasetToRoot("relay", "north")
+	tablet := fleet.open("tablet", identity.RoleTablet, fleet.openForced("relay", identity.RoleRelay))
+	knownfault.ExpectFailure(t, !pollForKey(t, tablet, "orders/1"), "a tablet without a grant has read a value of north")
 }
 
 func TestBackupAfterANewAuthorityKeepsTheDefaultDatasetClosed(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/authority"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/statement/storage"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // expectLeavingToLast can only pass by mistake on a slow machine.
@@ -239,4 +241,43 @@ func TestLeavingReaderKeepsAnAttachmentThatTheRelayHasLost(t *testing.T) {
 	fleet.addGrant(relay, "late")
 	fleet.waitForErasure("late", "catalogue")
 	expectPhoto(t, waitForDataset(t, relay, "catalogue"), "photo", photo)
+}
+
+// pollForKey reports whether node has a value of key within a minute.
+func pollForKey(t *testing.T, node *dagkv.Node, key string) bool {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if _, err := node.Get(t.Context(), key); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// The tablet discards the grant that it has received, as modified software can. An unmodified one whose disk loses that grant sends the same bytes.
+func TestKnownFaultDeviceThatDiscardsItsGrantKeepsUploading(t *testing.T) {
+	fleet := newDatasetFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	second := fleet.openReady("second", identity.RoleRelay, relay)
+	relayNorth := fleet.createDataset("north", relay, second)
+	waitForDataset(t, second, "north")
+	tablet, north := fleet.openGranted("tablet", "north", relay)
+	requireNoError(t, second.Close()) // Without the second copy, the tablet reports no departure.
+	putValue(t, north, "earlier", "value")
+	earlierStatements := tablet.ExportStatements()
+	fleet.addGrant(relay, "tablet", "north:read")
+	waitForDatasets(t, tablet, "north:leaving default:write")
+	waitForKey(t, relayNorth, "earlier")
+	requireNoError(t, tablet.Close())
+
+	paths, err := filepath.Glob(filepath.Join(fleet.options["tablet"].DataDirectory, "control", storage.RecordPrefix+"*"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		requireNoError(t, os.RemoveAll(path))
+	}
+	fleet.configure = func(options *dagkv.Options) { options.SyncMode = dagkv.SyncOff }
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.AddStatement(earlierStatements))
+	putValue(t, waitForDataset(t, tablet, "north"), "later", "value")
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncFull))
+	knownfault.ExpectFailure(t, !pollForKey(t, relayNorth, "later"), "the relay has merged a write that follows the device's receipt of its read grant")
 }

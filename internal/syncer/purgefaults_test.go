@@ -111,30 +111,36 @@ func TestTombstoneFromTheFutureIsNotPurged(t *testing.T) {
 	}
 }
 
-// The holder counts the delete for a block of a clone, and merges the purge. Both nodes have collected its marker.
+// miscountPurgedDelete returns a holder that counts the delete of the key "deleted" for a block of a clone, and has merged the purge.
+// It and the relay have collected the marker. The bystander has the log of the relay.
+func miscountPurgedDelete(network *testNetwork) (relay, holder, bystander *testNode) {
+	t := network.t
+	relay, holder, bystander = network.addNode("relay", true), network.addNode("holder", false), network.addNode("bystander", false)
+	relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "deleted")
+	holder.copyLog(relay)
+	relay.deleteKey("deleted")
+	deleter := relay.store.View().Heads[0].Dot.Writer
+	relay.restart()
+	relay.writePurge("deleted", purgeprooftest.Signer{IsRelay: true})
+	view := relay.store.View()
+	requireNoError(t, relay.store.CollectMarkers(store.Prefix{End: view.End, Heads: view.Heads}))
+	bystander.copyLog(relay)
+	holder.writeBlock(block.Dot{Writer: deleter, Sequence: 1}, 3, "unseen")
+	holder.writeBlock(block.Dot{Writer: deleter, Sequence: 2}, 4, "unseen")
+	holder.pruneLog()
+	if holder.copyBlocks(relay, store.Range{First: view.End - 1, End: view.End}); !holder.store.View().Purges.Exist() || !holder.hasKey("deleted") {
+		t.Fatal("expected that the holder merges the purge without the delete")
+	}
+	holder.pruneLog()
+	network.maintainUntil(time.Minute, "the holder collects the marker", func() bool { return holder.store.View().Purges.CollectedEnd > 0 })
+	return relay, holder, bystander
+}
+
 func TestMiscountedDeleteRevivesNoValueOnARelayWithAllHistory(t *testing.T) {
 	t.Parallel()
 	for _, hasGateway := range []bool{false, true} {
 		network := newTestNetwork(t)
-		relay, holder, bystander := network.addNode("relay", true), network.addNode("holder", false), network.addNode("bystander", false)
-		relay.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "deleted")
-		holder.copyLog(relay)
-		relay.deleteKey("deleted")
-		deleter := relay.store.View().Heads[0].Dot.Writer
-		relay.restart()
-		relay.writePurge("deleted", purgeprooftest.Signer{IsRelay: true})
-		view := relay.store.View()
-		requireNoError(t, relay.store.CollectMarkers(store.Prefix{End: view.End, Heads: view.Heads}))
-		bystander.copyLog(relay)
-		holder.writeBlock(block.Dot{Writer: deleter, Sequence: 1}, 3, "unseen")
-		holder.writeBlock(block.Dot{Writer: deleter, Sequence: 2}, 4, "unseen")
-		holder.pruneLog()
-		if holder.copyBlocks(relay, store.Range{First: view.End - 1, End: view.End}); !holder.store.View().Purges.Exist() || !holder.hasKey("deleted") {
-			t.Fatal("expected that the holder merges the purge without the delete")
-		}
-		holder.pruneLog()
-		network.maintainUntil(time.Minute, "the holder collects the marker", func() bool { return holder.store.View().Purges.CollectedEnd > 0 })
-
+		relay, holder, bystander := miscountPurgedDelete(network)
 		network.connect(bystander, relay)
 		if hasGateway {
 			network.connect(holder, bystander)
@@ -149,4 +155,18 @@ func TestMiscountedDeleteRevivesNoValueOnARelayWithAllHistory(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownFaultMiscountedDeleteRevivesAValueOnAPrunedRelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, holder, bystander := miscountPurgedDelete(network)
+	relay.pruneLog()
+	network.connect(bystander, relay)
+	network.connect(holder, bystander)
+	network.maintainUntil(time.Minute, "the relay has the state of the holder", func() bool { return relay.hasKey("unseen") })
+	network.maintainFor(30 * time.Second)
+	live, err := relay.store.FindVersions([]byte("deleted"))
+	requireNoError(t, err)
+	expectFailure(t, len(live) == 0 || live[0].Deleted, "the deleted value has returned on the relay")
 }

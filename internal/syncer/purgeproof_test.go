@@ -188,3 +188,17 @@ func TestPurgeOfARevokedRelayRemovesNoValue(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownFaultNodeWithoutAReadyRelayTakesAForgedPurge(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, joining, modified := network.addNode("relay", true), network.addNode("joining", false), network.addNode("modified", false)
+	relay.write("key", 2)
+	modified.copyLog(relay)
+	modified.writePurge("key/0", nil)
+	modified.pruneLog()
+	joining.replaceDisk(StateJoining)
+	network.connect(joining, modified)
+	network.maintainFor(time.Minute)
+	expectFailure(t, joining.hasKey("key/0") || !joining.hasKey("key/1"), "the joining node has merged a state with an unsigned purge of a live value")
+}

@@ -142,3 +142,20 @@ func TestReconnectionSkipsNoBlockOfAClone(t *testing.T) {
 		t.Error("the tablet shows a write without its ancestors")
 	}
 }
+
+// The sender stores only the branch that the tablet's count covers, so it has no reason to ask by hash.
+func TestKnownFaultSenderWithOneBranchSkipsABlockOfAClone(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, sender := network.addNode("tablet", false), network.addNode("sender", false)
+	tablet.writeBranch("long", 5)
+	tablet.pruneLog()
+	tablet.write("unsent", 1)
+	sender.writeBranch("short", 2)
+	sender.write("above", 1)
+	network.connect(tablet, sender)
+	network.maintainUntil(time.Minute, "the tablet has the sender's write", func() bool { return tablet.hasKey("above/0") })
+	hasAncestors := tablet.hasKey("short/0") && tablet.hasKey("short/1")
+	network.maintainUntil(time.Minute, "a verification adds the ancestors", func() bool { return tablet.hasKey("short/0") && tablet.hasKey("short/1") })
+	expectFailure(t, hasAncestors, "the tablet has shown a write without its ancestors")
+}
