@@ -99,6 +99,11 @@ func (c *Cursor) readKey() (*Key, error) {
 	return nil, fmt.Errorf("%w: the versions of key %.64q at offset %d are out of order or too many", ErrDamaged, key.Key, c.offset)
 }
 
+// CountBufferBytes returns the memory that the cursor keeps for its pages.
+func (c *Cursor) CountBufferBytes() int {
+	return cap(c.page.frames.buffer) + cap(c.spare.frames.buffer)
+}
+
 // GetLocation returns the location of the key that Next would return.
 func (c *Cursor) GetLocation() Location {
 	return makeLocation(c.offset, 0) + Location(c.index)

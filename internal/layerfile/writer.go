@@ -21,8 +21,10 @@ const (
 	estimatedEntryBytes = 16
 	// frequentUseCount is the number of versions from which a writer gets one of the first, and so shorter, indexes.
 	frequentUseCount = 16
-	writeBufferBytes = 64 << 10
-	maxSpooledBytes  = 4 * maxPageBytes
+	// A record above maxSharedRecordBytes has a page of its own.
+	maxSharedRecordBytes = 16 << 10
+	writeBufferBytes     = 64 << 10
+	maxSpooledBytes      = 4 * maxPageBytes
 )
 
 // Spool is a temporary file that is empty at first.
@@ -116,6 +118,12 @@ func (w *Writer) Add(key *Key, complete func(index int) error) error {
 
 // addEntry adds one version of key, or the key alone if v is nil.
 func (w *Writer) addEntry(key *Key, v *Version, flags uint64) error {
+	// The read of a small record must not cost that of a large one.
+	if v != nil && len(v.Record) > maxSharedRecordBytes && len(w.blocks) > 0 {
+		if err := w.spoolPage(); err != nil {
+			return err
+		}
+	}
 	isFirst, flagsIndex := flags&flagSameKey == 0, len(w.fields)
 	w.fields.add(columnFlags, 0)
 	if len(w.blocks) == 0 {

@@ -12,8 +12,8 @@ import (
 	"github.com/norvane/dagkv/internal/valuemodel"
 )
 
-// maxRetainedRecordBytes keeps a reader from holding a large page of each file.
-const maxRetainedRecordBytes = 32 << 10
+// maxRetainedPageBytes keeps a reader from holding a large page of each file. A small record may share one with a large record.
+const maxRetainedPageBytes = 48 << 10
 
 // ErrVoid is the read of a void Reference.
 var ErrVoid = errors.New("the value has left its layer file")
@@ -164,7 +164,7 @@ func (r *Reader) readRecord(fileIndex int, key []byte, location uint64) (_ *valu
 	if err == nil && !bytes.Equal(storedKey, key) {
 		err = fmt.Errorf("location %d has another key than %.64q", location, key)
 	}
-	if err != nil || len(stored.Record) > maxRetainedRecordBytes {
+	if err != nil || d.cursor.CountBufferBytes() > maxRetainedPageBytes {
 		r.decoders[fileIndex] = nil
 	}
 	return d.model, stored, err
