@@ -92,6 +92,8 @@ type Library struct {
 	declined map[files.Ref]bool
 	// mergedCuts has the cuts whose heads the store has merged.
 	mergedCuts map[block.ID]bool
+	// coveredEnds has, for some of those, the length of the log prefix that they include.
+	coveredEnds map[block.ID]uint64
 	// reviewed has the inputs of the last review. isStale says that the files have changed since, or that one awaits blocks.
 	reviewed reviewInputs
 	isStale  bool

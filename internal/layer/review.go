@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/files"
 	"github.com/norvane/dagkv/internal/layerfile"
 )
@@ -116,11 +117,17 @@ func (l *Library) countPrunedBlocks() uint64 {
 // removeUnusable removes the expired layers, or all files if the disk is low.
 func (l *Library) removeUnusable(now time.Time) (err error) {
 	current := l.GetCatalog().FromEmpty.ListChain()
+	coveredEnds := make(map[block.ID]uint64)
 	for _, ref := range l.listStored() {
 		layer := l.stored[ref].layer
 		// The time covers the versions that a verification has removed, which no block count shows.
 		isExpired := layer != nil && (layer.To.BlockCount < l.reviewed.prunedCount ||
 			len(current) > 0 && layer.To.Time < current[0].To.Time && l.builder.isOlderThan(&layer.To, now, 1))
+		if layer != nil && !isExpired && l.reviewed.prunedCount > 0 {
+			var lookupError error
+			isExpired, lookupError = l.lacksPrunedBlock(&layer.To, coveredEnds)
+			err = errors.Join(err, lookupError)
+		}
 		if isExpired {
 			l.declined[ref] = true
 		}
@@ -128,10 +135,29 @@ func (l *Library) removeUnusable(now time.Time) (err error) {
 			err = errors.Join(err, l.removeFile(ref))
 		}
 	}
+	l.coveredEnds = coveredEnds
 	if slices.ContainsFunc(l.builder.jobs, func(j *job) bool { return j.header.BlockCount < l.reviewed.prunedCount }) {
 		l.builder.stop()
 	}
 	return err
+}
+
+// lacksPrunedBlock reports whether cut may lack a block that the store has pruned, as one from the other side of a partition does despite its count.
+// It is false until the store has merged cut. It adds cut to coveredEnds, the next Library.coveredEnds.
+func (l *Library) lacksPrunedBlock(cut *Cut, coveredEnds map[block.ID]uint64) (bool, error) {
+	end := max(l.coveredEnds[cut.ID], coveredEnds[cut.ID])
+	if end == 0 {
+		if isMerged, err := l.config.Store.AreMerged(cut.Heads); !isMerged {
+			return false, err
+		}
+		ancestors, err := dag.FindAncestors(l.config.Store, cut.Heads)
+		if err != nil {
+			return false, err
+		}
+		end = ancestors.Floor()
+	}
+	coveredEnds[cut.ID] = end
+	return end < l.config.Store.View().GetPrunedEnd(), nil
 }
 
 func (l *Library) isComplete(ref files.Ref) bool {
