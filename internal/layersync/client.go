@@ -178,6 +178,15 @@ func (c *Client) Update(now time.Time, conditions Conditions) (pausesFetches boo
 	return c.machine.pausesFetches()
 }
 
+// Expire is the part of an erasure for the received files. They go as soon as no relay continues their plan.
+func (c *Client) Expire() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.machine.isExpired = c.machine.hasFiles; c.machine.isExpired {
+		c.config.Wake()
+	}
+}
+
 // GetStatus describes the plan.
 func (c *Client) GetStatus() Status {
 	c.mutex.Lock()

@@ -84,7 +84,9 @@ type machine struct {
 	// savedBytes are those of the saved plan, which need not be the current one.
 	savedBytes int64
 	hasFiles   bool
-	trial      trial
+	// isExpired says that an erasure has ended since the plan began, so its files may have values that no other file has any more.
+	isExpired bool
+	trial     trial
 }
 
 func (m *machine) acceptsOffer(now time.Time) bool {
@@ -137,7 +139,7 @@ func (m *machine) isUnavailable(now time.Time) bool {
 // isAbandoned reports whether the files should go. Those of a plan that has ended go once the node has taken the state in another way.
 func (m *machine) isAbandoned(now time.Time, timeout time.Duration, hasMergedSinceStart bool) bool {
 	isReplaced := m.phase == phaseNone && (m.conditions.HasOtherState || m.conditions.IsCurrent && hasMergedSinceStart)
-	return isReplaced || !m.isActive && m.conditions.IsCurrent && now.Sub(m.progressAt) > timeout
+	return isReplaced || !m.isActive && (m.isExpired || m.conditions.IsCurrent && now.Sub(m.progressAt) > timeout)
 }
 
 // recordFailure lets the fetches go on, and delays the next attempt.
@@ -147,7 +149,7 @@ func (m *machine) recordFailure(now time.Time) {
 }
 
 func (m *machine) end() {
-	*m = machine{nextOfferAt: m.nextOfferAt, progressAt: m.progressAt, failures: m.failures, savedBytes: m.savedBytes, hasFiles: m.hasFiles}
+	*m = machine{nextOfferAt: m.nextOfferAt, progressAt: m.progressAt, failures: m.failures, savedBytes: m.savedBytes, hasFiles: m.hasFiles, isExpired: m.isExpired}
 }
 
 func (m *machine) getStatus() Status {

@@ -101,3 +101,13 @@ func TestSlowPlanIsSuspendedOnlyWhileATabletIsFaster(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredPlanIsAbandonedOnceItIsInactive(t *testing.T) {
+	m, now := runMachine(progress{awaitsRelay: true}, time.Second, withSender)
+	m.isExpired = true
+	wasAbandoned := m.isAbandoned(now, time.Hour, false)
+	now = now.Add(download.SenderReturnTimeout)
+	if m.update(now, withoutRelay); wasAbandoned || !m.isAbandoned(now, time.Hour, false) {
+		t.Errorf("isAbandoned = %t with a relay and %t without one, expected only the second", wasAbandoned, m.isAbandoned(now, time.Hour, false))
+	}
+}

@@ -95,7 +95,7 @@ func (r *Replica) findLibraryRole() (role layer.Role, subscribers []*Session) {
 
 // eraseLayers is the part of an erasure for layers.
 func (r *Replica) eraseLayers(now time.Time) error {
-	if r.layers == nil {
+	if r.layerClient.Expire(); r.layers == nil {
 		return nil
 	}
 	role, _ := r.findLibraryRole()
