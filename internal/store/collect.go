@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// collectedSetting has the length of the log and the number of entries at the last state.Collection.
+	// collectedSetting has the length of the log and the number of entries at the last state.Collection, and the size of the layer files that starts the next.
 	// uncollectedSetting is present if an installation has followed that. Both go directly to the index.
 	collectedSetting, uncollectedSetting = "collected", "uncollected"
 	// A collection waits after an installation, so that it takes no CPU time from the rest of the catch-up: one second for this many bytes of state.
@@ -156,6 +156,8 @@ func (s *Store) isCollectionDue(now time.Time, level SpaceLevel) (bool, error) {
 	collected, err := s.GetSetting(collectedSetting)
 	reader, end, age := codec.NewReader(collected), s.View().End, now.Sub(c.endedAt).Abs()
 	growth, entryCount := end-min(end, reader.Uint()), reader.Uint()
+	// A few blocks can replace many values.
+	hasGrown := growth >= entryCount/2 || uint64(s.layers.MeasureFiles()) > reader.Uint()
 	if err != nil || age < minCompactionInterval {
 		return false, err
 	}
@@ -163,7 +165,7 @@ func (s *Store) isCollectionDue(now time.Time, level SpaceLevel) (bool, error) {
 	if (hasChanged || c.mayDropMore) && level >= SpaceLow || s.layers.HasDroppedFiles() {
 		return true, nil
 	}
-	if !hasChanged || (growth < entryCount/2 || c.keepsFetchedValues.Load()) && age < maxCollectionInterval && !layerset.ExceedsLimits(files) {
+	if !hasChanged || (!hasGrown || c.keepsFetchedValues.Load()) && age < maxCollectionInterval && !layerset.ExceedsLimits(files) {
 		return false, nil
 	}
 	stateBytes := s.index.MeasureUsage().TotalBytes + s.layers.MeasureFiles()
@@ -204,8 +206,9 @@ func (s *Store) stepCollection(collection *state.Collection) (more bool, err err
 	if uncollected, err := s.GetSetting(uncollectedSetting); err != nil || uncollected == nil && s.layers.IsEmpty() {
 		return false, err
 	}
-	run := s.index.NewRun("collected")
-	run.Put([]byte(keyspace.Setting+collectedSetting), codec.AppendUints(nil, s.state.GetCheckpointEnd(), collection.EntryCount))
+	run, fileBytes := s.index.NewRun("collected"), s.layers.MeasureFiles()
+	maxFileBytes := uint64(fileBytes + (fileBytes+s.index.MeasureUsage().TotalBytes)/2)
+	run.Put([]byte(keyspace.Setting+collectedSetting), codec.AppendUints(nil, s.state.GetCheckpointEnd(), collection.EntryCount, maxFileBytes))
 	// Otherwise the copier may yet add values that an installation has superseded.
 	if s.state.GetCopiedEnd() >= s.View().Horizon.End {
 		run.Put([]byte(keyspace.Setting+uncollectedSetting), nil)

@@ -76,3 +76,30 @@ func TestKnownFaultFullDiskKeepsALayerFileWithManyLiveValues(t *testing.T) {
 	t.Parallel()
 	knownfault.ExpectFailure(t, newFullLayerFixture(t, 250, 100).hasFreedDeletedValues(), "the deleted values of a layer file stay on a full disk")
 }
+
+// Each installation has one block, which replaces every value.
+func TestReplacedLayerFilesAreCollectedAfterFewBlocks(t *testing.T) {
+	t.Parallel()
+	const installationCount = 4
+	random, h := rand.NewChaCha8([32]byte{}), newHistory(t)
+	var keys []string
+	for i := range 100 {
+		keys = append(keys, fmt.Sprintf("part/%03d", i))
+	}
+	for range installationCount {
+		h.appendPuts(t, keys, func(string) []byte {
+			value := make([]byte, 2000)
+			_, _ = random.Read(value)
+			return value
+		})
+	}
+	f := newLayerFixture(t, vfs.NewMem(), h)
+	for f.receiveBlocks(1); f.end < len(h.blocks); {
+		f.installLayers(f.end + 1)
+		f.freeDeadBytes(2 * minCompactionInterval)
+		if adopted := f.listAdoptedFiles(); len(adopted) > 1 {
+			t.Fatalf("the store keeps the layers %v, expected only the last", adopted)
+		}
+	}
+	f.requireMergedState()
+}
