@@ -51,7 +51,7 @@ func (n *Node) BackupWithout(ctx context.Context, output io.Writer, omittedNames
 		for _, started := range append(others, archive.Dataset{Backup: first}) {
 			// Windows may refuse to remove a link of an open file. The archive is complete nonetheless.
 			if err := started.Backup.Close(); err != nil {
-				n.logger.Warn("the links of a backup stay until the next start", "error", err)
+				n.logger.Warn("cannot remove the links of a backup yet", "error", err)
 			}
 		}
 	}()

@@ -81,6 +81,7 @@ func (s *Store) StartBackup() (*Backup, error) {
 		return nil, fmt.Errorf("%w: start backup: %w", ErrStorage, err)
 	}
 	backup := archive.NewBackup(s.storeDirectory, links.Current)
+	backup.OnFailedClose = func(links layout.Directory) { s.abandonedLinks.Store(links.Path, links) }
 	var names []string
 	var unlock func()
 	err = s.withCommitLock(func() (err error) {
@@ -109,6 +110,19 @@ func (s *Store) StartBackup() (*Backup, error) {
 		return nil, errors.Join(fmt.Errorf("%w: start backup: %w", ErrStorage, err), backup.Close())
 	}
 	return backup, nil
+}
+
+// removeAbandonedLinks repeats the removals that ended backups have failed at, and reports whether none remains.
+func (s *Store) removeAbandonedLinks() (isComplete bool) {
+	isComplete = true
+	for path, value := range s.abandonedLinks.Range {
+		if links, _ := value.(layout.Directory); links.RemoveAll() == nil {
+			s.abandonedLinks.Delete(path)
+		} else {
+			isComplete = false
+		}
+	}
+	return isComplete
 }
 
 // linkLayers precedes the links of the index, which then has the values of a file that is dropped meanwhile.

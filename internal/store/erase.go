@@ -83,7 +83,7 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 // RetryErasure repeats the removals that have failed. It reports whether no file remains that Erase should have removed.
 func (s *Store) RetryErasure() (isComplete bool) {
 	s.eraseOtherFiles()
-	return s.index.RetryRemovals() && !s.isErasureIncomplete.Load() && !s.HasRetiredFiles()
+	return s.index.RetryRemovals() && s.removeAbandonedLinks() && !s.isErasureIncomplete.Load() && !s.HasRetiredFiles()
 }
 
 // ResumeErasure makes RetryErasure repeat the removals that have failed in an earlier run.

@@ -277,6 +277,7 @@ func (s *Store) recordCommitSpace(record *mergelog.Record, size int) {
 // only further writes cause, and reports whether there are more. One goroutine calls it.
 func (s *Store) FreeDeadBytes(ctx context.Context, now time.Time) (more bool, err error) {
 	s.valueCache.RemoveDeleted()
+	s.removeAbandonedLinks()
 	state, usage := &s.space, s.index.MeasureUsage()
 	state.runBytes.Store(usage.RunBytes)
 	if s.View().SnapshotCount != state.snapshotCount {

@@ -207,6 +207,8 @@ type Store struct {
 	holeRereads   recovery.RereadSchedule
 	space         spaceState
 	collector     collector
+	// abandonedLinks has the layout.Directory of each ended backup whose links remain, by its path.
+	abandonedLinks sync.Map
 	// carryMutex is taken before commitMutex.
 	carryMutex sync.Mutex
 

@@ -22,6 +22,9 @@ import (
 
 // Backup is hard links to the files of a store at one commit. It does not use the store.
 type Backup struct {
+	// OnFailedClose, unless it is nil, takes the directory of the links that Close has left.
+	OnFailedClose func(links layout.Directory)
+
 	source, links layout.Directory
 	// openSegment is still growing, and ends here at openLength.
 	openSegment string
@@ -87,7 +90,13 @@ func (b *Backup) ListLinks() error {
 }
 
 // Close removes the links.
-func (b *Backup) Close() error { return b.links.RemoveAll() }
+func (b *Backup) Close() error {
+	err := b.links.RemoveAll()
+	if err != nil && b.OnFailedClose != nil {
+		b.OnFailedClose(b.links)
+	}
+	return err
+}
 
 // Dataset is the backup of a further dataset in the same data directory.
 type Dataset struct {
