@@ -1,6 +1,6 @@
 # Fresh simulator seeds on 4028846b
 
-The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold for that commit. A model traced the failures, and widened no exemption.
+The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold for that commit. The table has the failures among the first 5,576 that finished. A model traced the failures, and widened no exemption.
 
 | Seeds | Failure | Cause | Status |
 |---|---|---|---|
@@ -8,18 +8,20 @@ The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold f
 | 673, from a run of the seeds with format 1 below 1,200 | A destroyed write is not reported. | [A clone's block passed for it.](bugs/block-of-clone-hides-destroyed-write.md) | Fixed |
 | 700084, 700759, 701090, 701221, 703096, and 795 from that run | Upgraded tablets do not converge. | The simulator left `HasOnlyTabletAddresses` unset, which a real node sets. So its tablets waited for the verdict of a relay that the fleet does not have. | Fixed in the simulator |
 | 701737 | The simulator panics. | A refused write had left a join block, whose first operation the fault "both copies" read. | Fixed in the simulator |
-| 701033, 701817, 702209, 702305, 702969, 703308, 703392, 704370 | A superseded version is a conflict. | [A cloned author distrusts the floor](#a-cloned-author-revives-an-overwritten-edit). | Open, **wrong answer** |
+| 701033, 701817, 702209, 702305, 702969, 703308, 703392, 704370, 705325, 705461 | A superseded version is a conflict. | [A cloned author distrusts the floor](#a-cloned-author-revives-an-overwritten-edit). | Open, **wrong answer** |
 | 700875 | A restored tablet stays `recovering`. | The fleet has a head of format 1, which the tablet's hole drops. Only a node with a hole joins such a head, and only one that has it. Any write should end the stall. | Open, stall |
 | 702855 | Two relays differ after 60 s. | After several clones, one conflict is added and removed by verifications that are about 11 s apart, among 10 nodes. The last was still running. Why it was added again is not traced. | Open, stall |
 | 700362 | A wiped tablet serves without the history that a ready tablet has for its recovering relay. | All three relays were replaced too. The tablet had their heads, while one of them had yet to cross the other tablet's hole. It also lacked 4 of its own earlier blocks, which the check of the wipe barrier accepts. The rest of the seed passes. | Open |
 | 703128 | A tablet receives 3 blocks that it has as state, without a fault. | A relay that has just joined claims them. The tablet knows only their head by hash, so it answers that it lacks the others. | Open, limit |
 | 701777 | An idle link carries 1,868 B/s. | A full tablet asks about three missing blocks of format 1 every 1.6 s, and each answer names 705 heads. | Open, limit |
 | 701920 | A list has 98 entries on an idle relay, against 64. | From the code: `downloadOwner.gaps` has a sender's reported gaps, which only `wire.MaxMissingCount` limits. | Open, limit |
-| 702745, 704099 | A tablet discards 450 or 225 bytes of a download. | It happens as the data of a layer file arrives. Not traced further. | Open, limit |
+| 702745, 704099, 705459, and probably 704861 | A tablet discards under 500 bytes of a download. | After a restart it fetches layer files, and gives up that download as they arrive. In 705459 it had installed those files before the restart, so an installed plan may outlast a crash. Not traced further. | Open, limit |
 | 703465 | A tablet discards 82 bytes of a download. | It was killed, and lost power during its next start. Not traced further. | Open, limit |
 | 703686 | A superseded version is a conflict. | Probably that of 700422, since it follows a snapshot and a carrier supersedes it. Not traced further. | Passes with the fixes above |
 | 703468, 704085 | Upgraded tablets do not converge, or stay `joining`. | Probably that of 700084. Not traced. | Pass with the fixes above |
 | 703534 | Four connections of 50 kB leave no durable progress. | Not traced. The seed has a fork, format 1 and damage. | Open, stall |
+| 705022 | A tablet discards 24,505 bytes of layers. | It has reported one of their files as damaged. Not traced further. | Open, limit |
+| 704831 | A write lists a version that the winner has superseded. | Not traced. The version's block is miscounted. | Passes with the changes above, perhaps only by renumbering |
 | 703244 | A relay keeps 39 staged blocks and 1 missing one, with the fleet's heads. | Not traced. The seed has a fork, format 1 and a destroyed write. | Open, stall |
 
 ## A cloned author revives an overwritten edit
