@@ -9,7 +9,8 @@ import (
 )
 
 // CopySuffix names the second copy of a credentials file. It is not in the data directory, which operators copy to other devices.
-const CopySuffix = ".copy"
+// It ends like a key file, so that the rules which keep those out of version control cover it.
+const CopySuffix = ".copy.pem"
 
 // SyncCredentialsCopy makes the copy of the credentials file at path equal to it, or repairs that file from the copy, which it reports.
 func SyncCredentialsCopy(path string) (isRepaired bool, err error) {

@@ -6,7 +6,7 @@
 
 **Cause.** The key, the enrolment and the CA had one copy.
 
-**Fix.** Each start and each renewal keeps `FILE.copy` equal to the credentials file, and a start repairs that file from it.
+**Fix.** Each start and each renewal keeps `FILE.copy.pem` equal to the credentials file, and a start repairs that file from it.
 The copy is used only for damage: a read error, a file that still has the same key or certificate, or one of the same size with binary bytes.
 A deleted file or a faulty new enrolment still fails with its error, since the node must not go on under an identity that the operator has replaced.
 
