@@ -21,11 +21,11 @@ A version stays purged if the other side's count ends with its very block.
 If the sender has pruned and no live version shows the fork, its bytes equal those of a node that had merged, deleted and purged the write. Telling them apart takes at least one bit per pruned block.
 `TestKnownFaultCollectedPurgeHidesAnEarlierFork` showed that case, and failed at 47eee03 too. It is now `TestKnownFaultPurgeOfAPrunedSenderRemovesAWriteOfAClone`.
 
-The write's author [now keeps it](bugs/purge-removes-unsent-write-of-clone.md). For any other holder, three ways out were examined. Only the last [was built](bugs/late-edit-becomes-value-after-purge.md), and withdrawn.
+The write's author [now keeps it](bugs/purge-removes-unsent-write-of-clone.md). For any other holder, three ways out were examined. The first and [the last](bugs/late-edit-becomes-value-after-purge.md) were built, and withdrawn.
 
 | Option | Obstacle |
 |---|---|
-| Keep each version against which only a count speaks | Without any clone, a tablet that was away revives every purged value that it holds once it meets a pruned node. |
+| Keep each version against which only a count speaks | Without any clone, a tablet that was away revives every purged value that it holds once it meets a pruned node. The clone's write stayed, but 10 other tests of purges failed, among them `TestStateMergeShowsAPurge` and `TestRestoredImageRevivesNoPurgedWrite`. |
 | Wait for a node with all history, and ask it by hash | It needs a new verdict in the protocol. Tablets of a site would stop syncing after each collected purge that one has missed, and a fleet of pruned relays has no such node. It is the option left to try. |
 | Purge only what every enrolled device has passed | That also keeps a late edit from becoming the value. But `revert_deletes_late_edit_after_purge` and `watch_mirror_misses_edit_after_purge`, among others, need a purge while an enrolled tablet is offline, and the first needs its edit to win. A restored backup would still need the count. |
 

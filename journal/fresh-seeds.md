@@ -31,7 +31,7 @@ An edit from before the fork, which the other copy has overwritten more than 16 
 Seeds 701033, 701817, 702209 and 704370 show that sequence in their traces. The others are grouped only by their failure: the version has a forked writer, and none of its blocks is doubtful.
 `TestKnownFaultClonedAuthorRevivesItsOverwrittenEdit` shows it. Its two nodes have the same versions, floors and counts of that key as those of `TestFloorRemovesNoUnsentEditOfAClonedAuthor`, in which the edit must stay.
 
-These fixes were considered, and none was built:
+[More names per key](bugs/floor-removes-edit-of-clone.md) were tried, and only move the threshold. These fixes were considered, and none was built:
 
 | Option | Problem |
 |---|---|

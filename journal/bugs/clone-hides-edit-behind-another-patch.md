@@ -11,6 +11,8 @@
 **Rejected.** A writer per edit, up to 64: 100 offline devices with 41 quick additions each would exceed the 4,096 writers of a document. All times: a counter would grow without a limit.
 No bounded stamp is exact, since the later copy would have to remember one fresh choice for each of its edits.
 
+**Failed attempt.** With both limits raised to 20,000 times, the conflict survived 5,000 further edits. But a document of one member then had 5,142 B after 1,000 edits and 25,144 B after 5,000, instead of 305 B, and each patch writes all of it.
+
 **Still open.** The times are gone after 32 further edits of that copy, 64 of writers with later edits, or a patch by release 2bb644c. Two copies that edit in one millisecond share that dot.
 
 **Cost.** Only a document in which a writer has continued has the member: 20 B for its second edit, 5 B for each further one at intervals of 2.5 s, and 175 B with 32.

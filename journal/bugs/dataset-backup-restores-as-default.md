@@ -12,4 +12,9 @@
 
 **Cost.** Before the statements arrive, a node that is forced to be ready still serves such an old archive as `default`.
 
-**Tests.** `TestBackupOfOneDatasetRestoresUnderItsName`, `TestAnotherDatasetIsNotServedAsTheDefault` and `dataset_backup_restores_as_default`.
+## No restore can tell
+
+One fleet has only `default`, and another has the same writes in north. Release 2bb644c archives either at the root, without a name or a statement.
+Once the relay is lost and no peer has a descriptor, the restored node has nothing else to read. It must serve the first archive as `default`, and may not serve the second. The same holds for [the missing mark of a closed `default`](backup-opens-default-after-new-ca.md).
+
+**Tests.** `TestKnownFaultUnnamedDatasetIsServedAsTheDefault` is expected to fail. `TestBackupOfOneDatasetRestoresUnderItsName`, `TestAnotherDatasetIsNotServedAsTheDefault` and `dataset_backup_restores_as_default`.

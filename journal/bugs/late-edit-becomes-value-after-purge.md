@@ -14,6 +14,9 @@ Of 18 cases with purges that were run once on that build, 13 failed, each in its
 It was withdrawn. It breaks the promise that a key with only tombstones of that age is purged on every node, on which the erasure of key names and the bound on a tablet's disk rest. With 4,000 tablets, one is always away.
 A device that the relays have never met, or a restored image, would still pass the barrier.
 
+That barrier already held only while a known device had not passed the delete. No narrower one exists, since the absent device is the one with the edit.
+Keeping the marker until then, and letting it beat the edit, was not built: the set-up of the same case requires that the edit becomes the value.
+
 ## No rule can decide it after the purge
 
 Two executions differ only in the time of the delete. An offline tablet edits key A at time 20. The depot deletes key B at time 40, and A at time 10 in the first execution and at 30 in the second. Both are purged, and the markers collected.

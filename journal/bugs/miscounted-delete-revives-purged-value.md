@@ -19,5 +19,7 @@
 
 **What remains.** The value returns if every relay has pruned its block or has merged a state since. If the key was written again, it returns as a conflict.
 Between pruned nodes, [two executions leave the same bytes](purged-value-returns.md#no-rule-can-decide-the-restoration-once-the-blocks-are-pruned), and the write is kept.
+Not tried: a relay that has merged a state since, and has filled that hole, could search its history for the block that supersedes the value. No index leads from a key to its blocks.
 
 **Tests.** `TestMiscountedDeleteRevivesNoValueOnARelayWithAllHistory`, of which only the variant with a gateway failed before. The simulator's model checks each such tombstone.
+`TestKnownFaultMiscountedDeleteRevivesAValueOnAPrunedRelay` is expected to fail. It too needs the gateway.

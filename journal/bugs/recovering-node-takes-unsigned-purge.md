@@ -13,4 +13,10 @@
 **What remains.** If no relay is ready, a true and a forged state are the same bytes. Any tablet's state can omit keys until the next verification, or add versions, as its blocks could.
 "Take state only from a relay" was rejected without being built: a recovery needs the state of a pruned holder, and a new tablet must be able to join at a site without a relay.
 
-**Tests.** `TestRecoveringNodeTakesNoUnprovenPurgeBesideARelay`, `TestWipedRelaysTakeAnUnprovenPurgeFromATablet`.
+## No wait can tell
+
+In one execution a relay of the third release has purged a key without a signature, and all relays are then lost for good. In the other, a modified tablet has written that purge in the relay's name, and all relays are lost too.
+The joining node receives the same state from that tablet in both. It must take it in the first, since no other copy of the dataset exists.
+While a relay is only absent, a wait would tell. That [was built](retired-relay-stops-new-tablet.md) for new tablets, and withdrawn, since no absent relay may stop a new device.
+
+**Tests.** `TestKnownFaultNodeWithoutAReadyRelayTakesAForgedPurge` is expected to fail. `TestRecoveringNodeTakesNoUnprovenPurgeBesideARelay`, `TestWipedRelaysTakeAnUnprovenPurgeFromATablet`.

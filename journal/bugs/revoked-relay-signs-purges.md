@@ -12,8 +12,6 @@
 
 **What remains.** A node that has not merged the value, or the revocation, accepts the forged block. The relays refuse that block, and so that node's later writes.
 
-**Not fixed: a modified device that has lost its write grant** uploads until `fleet grant --force`. Its blocks equal those of an honest tablet that wrote them offline before it learnt of the grant, and those are acknowledged writes.
-A limit at the tips of its first contact was examined and not built. Each relay and tablet would need that record durably, or else every new peer is a first contact.
-It would also strand an honest device's later carriers and join blocks, which a rebuild or a clone writes without a client.
+**Not fixed:** [a modified device that has lost its write grant](device-without-write-grant-uploads.md).
 
 **Tests.** `TestPurgeOfARevokedRelayRemovesNoValue`, `TestOnlyARelayOfTheFleetSigns`.
