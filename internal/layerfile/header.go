@@ -29,7 +29,7 @@ type tableEntry struct {
 
 // File is an open layer. It is safe for concurrent use if its input is.
 type File struct {
-	// Header must not be modified. Its Context is nil after ReleaseContext.
+	// Header must not be modified. Only Open reads its Context.
 	Header
 	// KeyCount is the number of keys.
 	KeyCount uint64
@@ -45,18 +45,68 @@ type File struct {
 }
 
 // Open reads the header of a layer of size bytes.
-func Open(input io.ReaderAt, size int64) (*File, error) { return open(input, size, true) }
+func Open(input io.ReaderAt, size int64) (*File, error) {
+	f, context, err := openWithContext(nil, input, size)
+	if err != nil {
+		return nil, err
+	}
+	f.Context = context
+	return f, nil
+}
+
+// OpenWithoutContext is Open for a Cursor, which needs no context. That can take 24 MiB.
+func OpenWithoutContext(input io.ReaderAt, size int64) (*File, error) {
+	return open(input, size, func(ContextEntry, int) {})
+}
+
+// OverlayContext returns the context at the end of a layer, given that at its start. It reuses the memory of context, and keeps no second copy.
+func OverlayContext(context []ContextEntry, input io.ReaderAt, size int64) ([]ContextEntry, error) {
+	_, context, err := openWithContext(context, input, size)
+	return context, err
+}
+
+func openWithContext(context []ContextEntry, input io.ReaderAt, size int64) (*File, []ContextEntry, error) {
+	var added []ContextEntry
+	f, err := open(input, size, func(entry ContextEntry, maxRemainingCount int) {
+		if index, found := slices.BinarySearchFunc(context, entry, compareWriters); found {
+			context[index] = entry
+			return
+		}
+		if added == nil {
+			added = make([]ContextEntry, 0, max(0, maxRemainingCount-len(context)))
+		}
+		added = append(added, entry)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(context) == 0 {
+		context = added
+	} else {
+		context = append(context, added...)
+	}
+	if slices.SortFunc(context, compareWriters); !isValidContext(context) {
+		return nil, nil, fmt.Errorf("%w: a context of %d writers is invalid", ErrDamaged, len(context))
+	}
+	return f, context, nil
+}
+
+func compareWriters(a, b ContextEntry) int { return cmp.Compare(a.Writer, b.Writer) }
 
 // ReadHeader is Open for only the Header, without its Context. It skips the tables, which take most of the time.
 func ReadHeader(input io.ReaderAt, size int64) (*Header, error) {
-	f, err := open(input, size, false)
+	f, err := open(input, size, nil)
 	if err != nil {
 		return nil, err
 	}
 	return &f.Header, nil
 }
 
-func open(input io.ReaderAt, size int64, readsTables bool) (*File, error) {
+// contextVisitor takes the entries of a context in any order. maxRemainingCount includes entry.
+type contextVisitor func(entry ContextEntry, maxRemainingCount int)
+
+// open skips the tables if visit is nil.
+func open(input io.ReaderAt, size int64, visit contextVisitor) (*File, error) {
 	frames := frameReader{input: input, size: size}
 	payload, end, err := frames.readFrame(0, maxHeaderBytes)
 	if err != nil {
@@ -67,8 +117,8 @@ func open(input io.ReaderAt, size int64, readsTables bool) (*File, error) {
 		return nil, fmt.Errorf("%w: the file is not a layer of format %d", ErrDamaged, Format)
 	}
 	f.readFields(reader)
-	if f.KeyCount, f.baseTime = reader.Uint(), reader.Uint(); readsTables {
-		f.readTables(reader)
+	if f.KeyCount, f.baseTime = reader.Uint(), reader.Uint(); visit != nil {
+		f.readTables(reader, visit)
 	}
 	if reader.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, reader.Err())
@@ -82,9 +132,6 @@ func (f *File) WithInput(input io.ReaderAt) *File {
 	copied.input = input
 	return &copied
 }
-
-// ReleaseContext frees the memory of Header.Context, which no Cursor needs. It must not run concurrently with a use of that field.
-func (f *File) ReleaseContext() { f.Context = nil }
 
 // append appends all but the context.
 func (h *Header) append(buffer []byte) []byte {
@@ -146,7 +193,7 @@ func (h *Header) readFields(reader *codec.Reader) {
 }
 
 // readTables reads the codes, and reverses Writer.listTableFields.
-func (f *File) readTables(header *codec.Reader) {
+func (f *File) readTables(header *codec.Reader, visit contextVisitor) {
 	for i := range f.codes {
 		f.codes[i].setCode(readCode(header))
 	}
@@ -171,18 +218,14 @@ func (f *File) readTables(header *codec.Reader) {
 		entry = tableEntry{ContextEntry: ContextEntry{Writer: entry.Writer + block.Writer(r.read(columnTableWriter)), Count: r.read(columnTableCount)}}
 		if r.readBits(1) == 1 {
 			entry.Check = uint32(r.readBits(32))
-			if f.Context == nil {
-				f.Context = make([]ContextEntry, 0, min(usedCount+unusedCount-i, sizeLimit))
-			}
-			f.Context = append(f.Context, entry.ContextEntry)
+			visit(entry.ContextEntry, min(usedCount+unusedCount-i, sizeLimit))
 		}
 		if i < usedCount {
 			entry.authorIndex = uint32(r.readCount(columnAuthorIndex, authorCount-1))
 			f.writers = append(f.writers, entry)
 		}
 	}
-	slices.SortFunc(f.Context, func(a, b ContextEntry) int { return cmp.Compare(a.Writer, b.Writer) })
-	if len(r.finishBits()) > 0 || r.isInvalid || !isValidContext(f.Context) {
+	if len(r.finishBits()) > 0 || r.isInvalid {
 		header.Failf("the tables of %d authors and %d writers are invalid", authorCount, usedCount+unusedCount)
 	}
 }

@@ -44,7 +44,7 @@ func haveSameIDs(a, b []block.Ref) bool {
 
 // describeSnapshot returns the history at the end of headers, the first of which destination can start with.
 // isProven says that destination knows that starting cut by hash, and not only by counts.
-func describeSnapshot(destination *store.Store, headers []*layerfile.Header, absentTips []block.ID) (snapshot store.Snapshot, isProven bool, err error) {
+func describeSnapshot(destination *store.Store, headers []*layerfile.Header, context joinedContext, absentTips []block.ID) (snapshot store.Snapshot, isProven bool, err error) {
 	first, last, view := headers[0], headers[len(headers)-1], destination.View()
 	snapshot = store.Snapshot{
 		Genesis: last.Genesis, Heads: last.Heads, Purges: store.PurgeWitnesses{Claims: last.Claims, Collected: last.Collected},
@@ -55,7 +55,6 @@ func describeSnapshot(destination *store.Store, headers []*layerfile.Header, abs
 			return snapshot, false, err
 		}
 	}
-	context := joinContexts(headers)
 	if snapshot.SharedHeads, err = context.findSharedHeads(view, first.From, last.Heads, absentTips); err != nil {
 		return snapshot, false, err
 	}
@@ -84,14 +83,6 @@ func requireMarkers(destination *store.Store, headers []*layerfile.Header) error
 
 // joinedContext is the store.SnapshotContext of consecutive layers. Its writers ascend.
 type joinedContext []layerfile.ContextEntry
-
-func joinContexts(headers []*layerfile.Header) (context joinedContext) {
-	for _, header := range slices.Backward(headers) {
-		context = append(context, header.Context...)
-	}
-	slices.SortStableFunc(context, func(a, b layerfile.ContextEntry) int { return cmp.Compare(a.Writer, b.Writer) })
-	return slices.Clone(slices.CompactFunc(context, func(a, b layerfile.ContextEntry) bool { return a.Writer == b.Writer }))
-}
 
 func (c joinedContext) getEntry(index int) store.ContextEntry {
 	return store.ContextEntry{Writer: c[index].Writer, Count: c[index].Count, Check: c[index].Check}

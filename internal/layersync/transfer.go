@@ -133,14 +133,14 @@ func (t *transfer) closeLayers(layers []*files.Download) {
 // readHeaders drops the layers that the store has, once all headers have arrived. It returns files.ErrNotReceived before that.
 func (t *transfer) readHeaders() error {
 	for i := len(t.headers); i < len(t.plan); i++ {
-		file, err := layerfile.Open(t.layers[i], t.plan[i].File.Size)
+		header, err := layerfile.ReadHeader(t.layers[i], t.plan[i].File.Size)
 		if err != nil {
 			return err
 		}
-		if files.Ref(file.Model) != t.plan[i].Model {
+		if files.Ref(header.Model) != t.plan[i].Model {
 			return fmt.Errorf("%w: layer %s has another model than the offer", errInapplicable, t.plan[i].File)
 		}
-		t.headers = append(t.headers, new(file.Header))
+		t.headers = append(t.headers, header)
 	}
 	first, err := findFirstLayer(t.client.config.Store, t.headers)
 	if err == nil && t.needsEarlierLayers(first) {
@@ -191,8 +191,16 @@ func (t *transfer) startInstallation() error {
 			return err
 		}
 	}
+	// Each layer may repeat the whole context, so only their union is in memory.
+	var context joinedContext
+	for i, layer := range t.plan {
+		var err error
+		if context, err = layerfile.OverlayContext(context, t.layers[i], layer.File.Size); err != nil {
+			return err
+		}
+	}
 	end := destination.View().End
-	snapshot, isProven, err := describeSnapshot(destination, t.headers, t.client.absentTips)
+	snapshot, isProven, err := describeSnapshot(destination, t.headers, context, t.client.absentTips)
 	if err != nil {
 		return err
 	}

@@ -81,11 +81,10 @@ func (m *Merger) Close() { m.reader.Close() }
 
 func (source *input) advance() error {
 	if source.cursor == nil {
-		layer, err := layerfile.Open(source.content, source.ByteCount)
+		layer, err := layerfile.OpenWithoutContext(source.content, source.ByteCount)
 		if err != nil {
 			return err
 		}
-		layer.ReleaseContext()
 		source.layer.Store(layer)
 		source.cursor = layer.NewCursor()
 	}

@@ -45,9 +45,8 @@ func (f *file) getLayer() (*layerfile.File, error) {
 	if layer := f.layer.Load(); layer != nil || f.openError != nil {
 		return layer, f.openError
 	}
-	layer, err := layerfile.Open(f.handle, f.ByteCount)
+	layer, err := layerfile.OpenWithoutContext(f.handle, f.ByteCount)
 	if err == nil {
-		layer.ReleaseContext()
 		f.layer.Store(layer)
 	}
 	return layer, err
