@@ -15,9 +15,9 @@ Treating the denial like any other: all descendants would count as absent.
 **Still open.** A snapshot, a sender that has only one branch, blocks that precede the sender's last hole, and writers beyond the 256 that it remembers. A verification corrects those, as before.
 
 **Failed attempt for a sender with one branch.** It asked about every block by hash alone. The tablet then had the ancestors in time.
-But without any clone, a sender of 3,000 blocks that the tablet had pruned sent them all again, for one new write: 3,001 blocks instead of 1. Seven other tests of the packages `dag` and `syncer` failed, among them the limits on discovery rounds and on duplicates.
+But without any clone, a sender of 3,000 blocks that the tablet had pruned sent them all again, for one new write: 3,001 blocks instead of 1. Eight other tests of the packages `dag` and `syncer` failed, among them the limits on discovery rounds and on duplicates.
 
-**Not tried.** The receiver could stage a block whose parent only a count covers, until it has that parent or has verified with the sender. After a snapshot, most concurrent writes have such a parent.
+**Not tried.** The receiver could stage a block whose parent only a count covers, until it has that parent or has verified with the sender. After a snapshot, most concurrent writes have such a parent. `TestDiscoverySendsNoDescendantOfAnUnrecognizedBlock` allows neither that block nor that download.
 
 **Not reproduced.** In 24 variants of a download by key ranges, the tablet had the clone's writes as soon as the later one. They varied the branches' lengths, the sender's branches and a common prefix. Layers were not tried.
 
