@@ -1,6 +1,6 @@
 # Fresh simulator seeds on 4028846b
 
-The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold for that commit. The table has the failures among the first 5,576 that finished. A model traced the failures, and widened no exemption.
+The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold for that commit. The table has the failures among the first 5,576 that finished, and 705651. A model traced the failures, and widened no exemption.
 
 | Seeds | Failure | Cause | Status |
 |---|---|---|---|
@@ -8,7 +8,7 @@ The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold f
 | 673, from a run of the seeds with format 1 below 1,200 | A destroyed write is not reported. | [A clone's block passed for it.](bugs/block-of-clone-hides-destroyed-write.md) | Fixed |
 | 700084, 700759, 701090, 701221, 703096, and 795 from that run | Upgraded tablets do not converge. | The simulator left `HasOnlyTabletAddresses` unset, which a real node sets. So its tablets waited for the verdict of a relay that the fleet does not have. | Fixed in the simulator |
 | 701737 | The simulator panics. | A refused write had left a join block, whose first operation the fault "both copies" read. | Fixed in the simulator |
-| 701033, 701817, 702209, 702305, 702969, 703308, 703392, 704370, 705325, 705461 | A superseded version is a conflict. | [A cloned author distrusts the floor](#a-cloned-author-revives-an-overwritten-edit). | Open, **wrong answer** |
+| 701033, 701817, 702209, 702305, 702969, 703308, 703392, 704370, 705325, 705461, 703336, 705651 | A superseded version is a conflict. | [A cloned author distrusts the floor](#a-cloned-author-revives-an-overwritten-edit). | Open, **wrong answer** |
 | 700875 | A restored tablet stays `recovering`. | The fleet has a head of format 1, which the tablet's hole drops. Only a node with a hole joins such a head, and only one that has it. Any write should end the stall. | Open, stall |
 | 702855 | Two relays differ after 60 s. | After several clones, one conflict is added and removed by verifications that are about 11 s apart, among 10 nodes. The last was still running. Why it was added again is not traced. | Open, stall |
 | 700362 | A wiped tablet serves without the history that a ready tablet has for its recovering relay. | All three relays were replaced too. The tablet had their heads, while one of them had yet to cross the other tablet's hole. It also lacked 4 of its own earlier blocks, which the check of the wipe barrier accepts. The rest of the seed passes. | Open |
@@ -22,6 +22,8 @@ The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold f
 | 703534 | Four connections of 50 kB leave no durable progress. | Not traced. The seed has a fork, format 1 and damage. | Open, stall |
 | 705022 | A tablet discards 24,505 bytes of layers. | It has reported one of their files as damaged. Not traced further. | Open, limit |
 | 704831 | A write lists a version that the winner has superseded. | Not traced. The version's block is miscounted. | Passes with the changes above, perhaps only by renumbering |
+| 702853 | A destroyed write is not reported. | Perhaps that of 673, since it has the same message and a fork. Not traced. | Unknown: a run with the fix did not end in 150 s |
+| 703110 | A relay has not rebuilt its damaged index after 60 s. | Not traced. The seed has no fork. | Open, stall |
 | 703244 | A relay keeps 39 staged blocks and 1 missing one, with the fleet's heads. | Not traced. The seed has a fork, format 1 and a destroyed write. | Open, stall |
 
 ## A cloned author revives an overwritten edit
