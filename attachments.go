@@ -120,6 +120,15 @@ func (n *Node) OpenAttachment(ctx context.Context, key string) (io.ReadSeekClose
 	return n.OpenContent(ctx, record.Value)
 }
 
+// HasContent reports whether this device stores all content of a reference now, so that OpenContent needs a peer only after damage.
+func (n *Node) HasContent(reference []byte) (isStored bool) {
+	ref, err := parseReference(reference)
+	return err == nil && n.gate.UseStore(func() error {
+		isStored = n.gate.Attachments.Has(ref)
+		return nil
+	}) == nil && isStored
+}
+
 // OpenContent returns the content of a reference, such as the value of a conflicting version. What this device lacks is fetched from its peers,
 // from the offset that is read, and is cached. Each byte is verified. The call and the reads fail with ErrUnavailable if no connected peer
 // has the content. ctx also limits the reads.

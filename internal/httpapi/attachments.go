@@ -115,6 +115,13 @@ func (s *Server) handleGetAttachment(x *exchange) error {
 
 // sendContent calls startResponse once it has the first bytes, so that an early error has its own status code.
 func (s *Server) sendContent(x *exchange, reference []byte, start, end int64, startResponse func()) error {
+	if !x.node.HasContent(reference) {
+		slot, err := x.reserve(s.fetchSlots, 1)
+		if err != nil {
+			return err
+		}
+		defer slot.Release()
+	}
 	lease, err := x.reserve(s.attachmentBudget, attachmentReservationBytes)
 	if err != nil {
 		return err

@@ -59,6 +59,8 @@ type budgets struct {
 	retainedBudget *budget.Pool
 	// attachmentBudget is separate because a transfer may wait for a slow peer.
 	attachmentBudget *budget.Pool
+	// fetchSlots keeps a quarter of attachmentBudget from the reads that wait for a peer.
+	fetchSlots *budget.Pool
 	// profileSlots is separate so that an overloaded node can be profiled.
 	profileSlots                        *budget.Pool
 	evictionCount                       atomic.Int64
@@ -77,6 +79,7 @@ func newBudgets(limits limits) *budgets {
 		streamBudget: newPool(limits.streamCount * streamReservationBytes), retainedBudget: newPool(limits.retainedBytes),
 		importSlots: newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
 		lookupSlots: newPool(limits.maintenanceCount), attachmentBudget: newBulkPool(limits.bodyBudgetBytes),
+		fetchSlots:   newBulkPool(max(1, limits.bodyBudgetBytes/attachmentReservationBytes*3/4)),
 		waitingSlots: semaphore.NewWeighted(limits.waitingCount), queueSlots: semaphore.NewWeighted(limits.queuedCount),
 		readSlots: semaphore.NewWeighted(limits.readCount),
 	}
