@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/budget"
 	"github.com/norvane/dagkv/internal/store/state"
 	"github.com/norvane/dagkv/internal/syncer"
 )
@@ -35,6 +36,20 @@ func (n *Node) AcquireWatchSlots() (release func()) {
 			n.gate.ReadBudget.WatchSlots <- nil
 		}
 	}
+}
+
+// AcquireScanMemory takes all memory of open scans except freeBytes. hasWaiter is closed once a scan waits for it.
+func (n *Node) AcquireScanMemory(freeBytes int64) (hasWaiter <-chan struct{}, release func()) {
+	pool, revoked := n.gate.ReadBudget.Iterators, make(chan struct{})
+	client := &budget.Client{Revoke: func() { close(revoked) }}
+	client.BlockedCount.Store(1)
+	free := pool.TryAcquire(freeBytes, new(budget.Client))
+	defer free.Release()
+	lease := pool.TryAcquire(freeBytes, client)
+	for sizeBytes := freeBytes; lease.Resize(sizeBytes); {
+		sizeBytes += freeBytes
+	}
+	return revoked, lease.Release
 }
 
 // ReserveVersions delays later writes by 1 ms for each element of keys, as writes in progress do.

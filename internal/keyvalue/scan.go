@@ -87,7 +87,7 @@ type openScan struct {
 	table  *Table
 	filter store.Filter
 	client budget.Client
-	// isRevoked asks a long read, which holds the mutex, to give up lease.
+	// isRevoked asks a read, which holds the mutex, to give up lease after its step.
 	isRevoked atomic.Bool
 
 	mutex   sync.Mutex
@@ -98,6 +98,9 @@ type openScan struct {
 	// lease covers the scanner's index blocks. It is nil while the scanner is suspended.
 	lease                            *budget.Lease
 	reservedBytes, largestValueBytes int64
+	// hasRead is false before the first call of source, which shares a lease with the opening of the view.
+	// An index query costs more the older its view is, so a wait in between would lengthen the queue that causes it.
+	hasRead bool
 	// failure is the result of the next read, after an eviction or a failed suspension.
 	failure error
 }
@@ -132,7 +135,7 @@ func (s *openScan) open(ctx context.Context, options api.ScanOptions, newSource 
 	for {
 		if s.lease, err = pools.Iterators.Acquire(ctx, s.reservedBytes, &s.client); err == nil {
 			err = s.table.UseData(ctx, func() (err error) {
-				s.run, s.source = s.table.Run, newSource()
+				s.run, s.source, s.hasRead = s.table.Run, newSource(), false
 				s.scanner, err = s.table.Store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
 				if err == nil {
 					s.scanner.SetFilter(s.filter)
@@ -144,7 +147,9 @@ func (s *openScan) open(ctx context.Context, options api.ScanOptions, newSource 
 			// The first seek loads a block of each overlapping run, of which any may hold a large value.
 			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + api.MaxValueBytes)
 			if !s.lease.Resize(s.reservedBytes) {
-				s.suspendLocked()
+				// The scan waits without a view. Each attempt reserves more, up to the whole pool.
+				s.closeScanner()
+				continue
 			}
 			s.group = s.table.groups.joinScanGroup(s, spare)
 		}
@@ -198,11 +203,12 @@ func (s *openScan) readRecord(ctx context.Context) (record api.Record, err error
 // readLeasedRecord is readRecord for a caller that holds the mutex.
 func (s *openScan) readLeasedRecord(ctx context.Context) (api.Record, error) {
 	for {
-		if record, err := s.readStep(ctx); !errors.Is(err, query.ErrUnfinished) {
-			return record, err
-		}
-		if s.isRevoked.Load() {
+		record, err := s.readStep(ctx)
+		if s.hasRead = true; s.isRevoked.Load() {
 			s.suspendLocked()
+		}
+		if !errors.Is(err, query.ErrUnfinished) {
+			return record, err
 		}
 	}
 }
@@ -240,7 +246,9 @@ func (s *openScan) readStep(ctx context.Context) (record api.Record, err error) 
 func (s *openScan) suspend() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.suspendLocked()
+	if s.hasRead {
+		s.suspendLocked()
+	}
 }
 
 func (s *openScan) suspendLocked() {
@@ -258,6 +266,7 @@ func (s *openScan) closeScanner() {
 	}
 	s.lease.Release()
 	s.scanner, s.lease = nil, nil
+	s.isRevoked.Store(false)
 }
 
 // close is idempotent. A scan that is read afterwards was evicted.

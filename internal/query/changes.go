@@ -49,7 +49,7 @@ func (r *Reader) readChanges(ctx context.Context, scanner *store.Scanner, change
 		return false, err
 	}
 	defer set.keyListSlots.Release(1)
-	keys, next, err := set.config.listChangedKeys(r.index.definition.Prefix, changes.end, end)
+	keys, next, err := set.config.listChangedKeys(r.index.definition.Prefix, changes.end, end, math.MaxUint64)
 	if err != nil || next < r.end {
 		return false, nil //nolint:nilerr // The caller scans instead.
 	}

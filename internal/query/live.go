@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +13,9 @@ import (
 
 // ErrMemory is a live query whose keys exceed the budget.
 var ErrMemory = errors.New("the results of the live queries have reached their memory limit; narrow the query or set a limit")
+
+// fullRoundOverhead is the cost of a full round besides its result, in reads of one key.
+const fullRoundOverhead = 64
 
 // Live has the keys of the result that a consumer holds. It proceeds in rounds, each of which reads one view.
 // A full round reads the whole result, and any other only the keys that the log has changed. One goroutine uses it.
@@ -122,11 +126,22 @@ func (r *Round) ReadMatch(ctx context.Context, scanner *store.Scanner) (Match, e
 	return match, err
 }
 
-// readChange sets isFull if the log cannot tell the changes, or their keys do not fit the budget.
+// getMaxChangeCount returns the number of changed keys or blocks above which a full round is cheaper, so that no backlog raises the cost of a round beyond that.
+// A full round also reads the changes that the index lacks, so there is no such number unless the index has at least half of the blocks.
+func (r *Round) getMaxChangeCount() uint64 {
+	if 2*r.index.table.getIndexedEnd(r.timeline) < r.live.end+r.end {
+		return math.MaxUint64
+	}
+	return uint64(len(r.live.members)) + fullRoundOverhead
+}
+
+// readChange sets isFull if the log cannot tell the changes, they are too many, or their keys do not fit the budget.
 func (r *Round) readChange(ctx context.Context, scanner *store.Scanner) (_ Match, err error) {
 	if source := &r.index.set.config.Source; r.next == 0 {
-		r.keys, r.next, err = source.listChangedKeys(r.index.definition.Prefix, r.live.end, r.end)
-		if r.isFull = err != nil || source.GetTimeline() != r.timeline || !r.reserveKeys(); r.isFull {
+		maxCount := r.getMaxChangeCount()
+		r.keys, r.next, err = source.listChangedKeys(r.index.definition.Prefix, r.live.end, r.end, maxCount)
+		exceedsMaxCount := r.next > r.live.end && max(r.next-r.live.end, uint64(len(r.keys))) > maxCount
+		if r.isFull = err != nil || exceedsMaxCount || source.GetTimeline() != r.timeline || !r.reserveKeys(); r.isFull {
 			return Match{}, nil
 		}
 	}

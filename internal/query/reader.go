@@ -40,6 +40,8 @@ type Reader struct {
 	changes    *changedCandidates
 	// scannedPage has the candidates of a pass over all documents that is in progress.
 	scannedPage *page
+	// awaitsIndex says that the index had not reached the view at the start of that pass, which ends once it has.
+	awaitsIndex bool
 	// end is that of the scanner, from the first read on.
 	end         uint64
 	hasScanSlot bool
@@ -99,7 +101,8 @@ func (r *Reader) readKey(ctx context.Context, scanner *store.Scanner, key string
 
 func (r *Reader) readPage(ctx context.Context, scanner *store.Scanner) error {
 	result := &page{Selection: r.rest, maxBytes: indexPageBytes, maxCount: r.maxCount}
-	if r.scannedPage == nil {
+	if r.scannedPage == nil || r.awaitsIndex && r.isViewIndexed() {
+		r.scannedPage, r.awaitsIndex = nil, !r.isViewIndexed()
 		isUsable, err := r.readIndex(ctx, scanner, result)
 		if err == nil && !isUsable {
 			err = r.startScan(scanner)
@@ -119,6 +122,8 @@ func (r *Reader) readPage(ctx context.Context, scanner *store.Scanner) error {
 	r.candidates, r.rest.lower, r.maxCount = result.candidates, result.upper, math.MaxInt32/2
 	return nil
 }
+
+func (r *Reader) isViewIndexed() bool { return r.index.table.getIndexedEnd(r.timeline) >= r.end }
 
 // readIndex adds to result the candidates of the index, which may be older or newer than the scanner's view, and those of the keys that differ.
 func (r *Reader) readIndex(ctx context.Context, scanner *store.Scanner, result *page) (isUsable bool, err error) {

@@ -38,14 +38,14 @@ type Source struct {
 }
 
 // listChangedKeys returns the sorted keys with prefix that the blocks from log position first up to next have changed.
-// next is end unless a limit is reached. It fails if the log lacks one of those blocks.
-func (s *Source) listChangedKeys(prefix string, first, end uint64) (keys []string, next uint64, err error) {
+// next is end unless a limit is reached, or the keys or the blocks exceed maxCount. It fails if the log lacks one of those blocks.
+func (s *Source) listChangedKeys(prefix string, first, end, maxCount uint64) (keys []string, next uint64, err error) {
 	if first >= end {
 		return nil, end, nil
 	}
 	defer s.AcquirePackSlot()()
 	changed, sizeBytes := make(map[string]struct{}), 0
-	for next = first; next < end && next-first < maxChangedBlocks && sizeBytes < maxChangedBytes; {
+	for next = first; next < end && next-first < maxChangedBlocks && sizeBytes < maxChangedBytes && max(next-first, uint64(len(changed))) <= maxCount; {
 		source, err := s.Store.ReadPack(next, store.DecodeKeys)
 		if err != nil {
 			return nil, first, err

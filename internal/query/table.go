@@ -147,6 +147,16 @@ func (t *table) setRow(key string, change rowChange) {
 	t.unsaved[key] = change
 }
 
+// getIndexedEnd returns the log position below which the rows have all changes of timeline, or 0 if they are unusable.
+func (t *table) getIndexedEnd(timeline uint64) uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if !t.cursor.isValid(timeline) || t.hasFailed.Load() {
+		return 0
+	}
+	return t.cursor.first
+}
+
 func (t *table) setCursor(next cursor) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -52,7 +53,7 @@ func (x *Index) update(ctx context.Context) (more bool, err error) {
 		return true, nil
 	}
 	if x.table.cursor.isValid(timeline) {
-		if keys, next, err := source.listChangedKeys(x.definition.Prefix, x.table.cursor.first, scanner.GetEnd()); err == nil {
+		if keys, next, err := source.listChangedKeys(x.definition.Prefix, x.table.cursor.first, scanner.GetEnd(), math.MaxUint64); err == nil {
 			return next < scanner.GetEnd(), x.updateKeys(ctx, scanner, keys, next)
 		}
 	}

@@ -10,6 +10,6 @@
 
 **Other places.** A plain scan or a scan of conflicts that omits many keys in a row now takes the same steps. The read of the changed keys of up to 4,096 blocks is still one step.
 
-**Cost.** A pass that competes for the pool seeks again after each time slice. It still does not return to an index that has become usable meanwhile.
+**Cost.** A pass that competes for the pool seeks again after each time slice.
 
 **Tests.** `live_queries_block_scans_after_layers`, whose slowest scan took 0.9 s.
