@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"iter"
+	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
@@ -11,11 +13,14 @@ import (
 
 // ScanIndex yields the selected documents of the index name, in its order and from one consistent view. A scan that is cut short ends with an error.
 func (c *Client) ScanIndex(ctx context.Context, name string, selection dagkv.IndexOptions, options ...Option) iter.Seq2[dagkv.Document, error] {
-	query, err := protocol.EncodeIndexOptions(selection)
-	if err != nil {
-		return func(yield func(dagkv.Document, error) bool) { yield(dagkv.Document{}, err) }
+	return func(yield func(dagkv.Document, error) bool) {
+		query, err := protocol.EncodeIndexOptions(selection)
+		if err != nil {
+			yield(dagkv.Document{}, err)
+			return
+		}
+		scanLines(ctx, c, buildIndexCall(name, query, options), func() func([]byte) (dagkv.Document, error) { return protocol.DecodeDocument })(yield)
 	}
-	return scanLines(ctx, c, buildIndexCall(name, query, options), func() func([]byte) (dagkv.Document, error) { return protocol.DecodeDocument })
 }
 
 // WatchIndex is dagkv.Node.WatchIndex. The sequence ends only with an error. A new call starts again with the whole result.
@@ -38,5 +43,10 @@ func (c *Client) WatchIndex(ctx context.Context, name string, selection dagkv.In
 }
 
 func buildIndexCall(name string, query url.Values, options []Option) call {
-	return call{path: "/v1/indexes/" + url.PathEscape(name), query: query, options: options}
+	request := call{path: "/v1/indexes/" + url.PathEscape(name), query: query, options: options}
+	if startAfter := query.Get("start_after"); len(startAfter) > maxQueryCursorBytes {
+		request.method, request.body = http.MethodPost, strings.NewReader(startAfter)
+		query.Del("start_after")
+	}
+	return request
 }

@@ -3,6 +3,8 @@ package client_test
 import (
 	"fmt"
 	"iter"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -44,4 +46,37 @@ func TestLiveQuerySendsOnlyChangesOfItsResult(t *testing.T) {
 	server.Stop()
 	_, err, _ := readEvent()
 	expectError(t, err, dagkv.ErrClosed)
+}
+
+func TestIndexPageContinuesAfterALongMember(t *testing.T) {
+	indexes := []dagkv.Index{{Name: "notes", Prefix: "orders/", Members: []string{"/absent", "/note"}}}
+	server, ctx := httpapitest.StartServer(t, httpapitest.Config{Options: dagkv.Options{Indexes: indexes}}), httpapitest.NewContext(t)
+	note := strings.Repeat("x", 500_000)
+	for _, key := range []string{"orders/1", "orders/2"} {
+		_, err := server.Client.Put(ctx, key, fmt.Appendf(nil, `{"note":%q}`, note))
+		requireNoError(t, err)
+	}
+	options := dagkv.IndexOptions{StartAfter: []any{nil, note, "orders/1"}}
+	page := server.Client.ScanIndex(ctx, "notes", options)
+	var keys []string
+	for range 2 {
+		for document, err := range page {
+			requireNoError(t, err)
+			keys = append(keys, document.Key)
+		}
+	}
+	for event, err := range server.Client.WatchIndex(ctx, "notes", options) {
+		if requireNoError(t, err); event.Current {
+			break
+		}
+		keys = append(keys, event.Key)
+	}
+	if !slices.Equal(keys, []string{"orders/2", "orders/2", "orders/2"}) {
+		t.Errorf("two scans and a live query returned %q, expected orders/2 from each", keys)
+	}
+	var failure error
+	for _, err := range server.Client.ScanIndex(ctx, "notes", dagkv.IndexOptions{StartAfter: slices.Repeat([]any{"orders/1"}, 10_000)}) {
+		failure = err
+	}
+	expectError(t, failure, dagkv.ErrInvalid)
 }

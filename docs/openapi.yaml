@@ -266,17 +266,17 @@ paths:
       operationId: scanIndex
       summary: Stream the selected documents of a declared index in its order, from one consistent view
       parameters:
-        - {name: name, in: path, required: true, description: The name of an index of this node., schema: {type: string}}
-        - {name: equal, in: query, description: JSON values that fix the leading members in turn., schema: {type: array, items: {type: string}}}
-        - {name: from, in: query, description: "The least value of the next member, as JSON. It selects only values of its own type.", schema: {type: string}}
-        - {name: to, in: query, description: "The greatest value of the next member, as JSON. It selects only values of its own type.", schema: {type: string}}
+        - &indexName {name: name, in: path, required: true, description: The name of an index of this node., schema: {type: string}}
+        - &indexEqual {name: equal, in: query, description: JSON values that fix the leading members in turn., schema: {type: array, items: {type: string}}}
+        - &indexFrom {name: from, in: query, description: "The least value of the next member, as JSON. It selects only values of its own type.", schema: {type: string}}
+        - &indexTo {name: to, in: query, description: "The greatest value of the next member, as JSON. It selects only values of its own type.", schema: {type: string}}
         - {name: start_after, in: query, description: "A JSON array of the last document's members that equal does not fix, and then its key.", schema: {type: string}}
         - *scanLimit
-        - {name: watch, in: query, description: "Stay open, and send each document that enters, changes in or leaves the result.", schema: {type: boolean}}
-        - {name: markers, in: query, description: "With watch, also send a line whenever the lines so far are the result of one state.", schema: {type: boolean}}
+        - &indexWatch {name: watch, in: query, description: "Stay open, and send each document that enters, changes in or leaves the result.", schema: {type: boolean}}
+        - &indexMarkers {name: markers, in: query, description: "With watch, also send a line whenever the lines so far are the result of one state.", schema: {type: boolean}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
-      responses:
+      responses: &indexResponses
         "200":
           description: One document or event per line. A failure in mid-stream sends an error line and aborts the response.
           content:
@@ -288,6 +288,21 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: scanIndexWithLongStart
+      summary: The same, with a start_after that is too long for a URL as the body
+      parameters:
+        - *indexName
+        - *indexEqual
+        - *indexFrom
+        - *indexTo
+        - *scanLimit
+        - *indexWatch
+        - *indexMarkers
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
+      responses: *indexResponses
 
   /v1/conflicts:
     parameters:

@@ -12,12 +12,32 @@ import (
 	"github.com/norvane/dagkv/internal/query"
 )
 
-func (s *Server) handleIndex(x *exchange) error {
+// indexStartMemoryFactor is the memory of a query per byte of its start_after: the text, its elements, and two encodings of those.
+const indexStartMemoryFactor = 4
+
+func (s *Server) handleIndex(x *exchange) error { return s.streamIndex(x, x.query.Get("start_after")) }
+
+// handleLongIndexStart takes start_after from the body, since a member of a document can exceed the limit of the headers.
+func (s *Server) handleLongIndexStart(x *exchange) error {
+	var startAfter string
+	if err := s.withControlBody(func(_ *exchange, body []byte) error {
+		startAfter = string(body)
+		return x.admitRetained(indexStartMemoryFactor * int64(len(body)))
+	})(x); err != nil {
+		return err
+	}
+	if startAfter == "" || x.query.Has("start_after") {
+		return protocol.Errorf(dagkv.ErrInvalid, "POST /v1/indexes/NAME takes start_after as its body, and not as a parameter")
+	}
+	return s.streamIndex(x, startAfter)
+}
+
+func (s *Server) streamIndex(x *exchange, startAfter string) error {
 	limit, limitError := x.parseInteger("limit", 0, 0, math.MaxInt)
 	isLive, watchError := x.parseBoolean("watch")
 	hasMarkers, markersError := x.parseBoolean("markers")
 	options, err := protocol.IndexQuery{
-		Equal: x.query["equal"], From: x.query.Get("from"), To: x.query.Get("to"), StartAfter: x.query.Get("start_after"), Limit: limit,
+		Equal: x.query["equal"], From: x.query.Get("from"), To: x.query.Get("to"), StartAfter: startAfter, Limit: limit,
 	}.Parse()
 	if err = cmp.Or(limitError, watchError, markersError, err); err != nil {
 		return err

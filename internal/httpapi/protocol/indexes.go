@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/query"
 )
 
 // currentLine is the line of a dagkv.IndexEvent that has Current set. removedSuffix ends one that has Removed set.
@@ -62,12 +63,15 @@ func (q IndexQuery) Parse() (options dagkv.IndexOptions, err error) {
 
 // ParseValues returns the elements of the JSON array text, which is the parameter name.
 func ParseValues(name, text string) (values []any, err error) {
-	var elements []json.RawMessage
+	// The array bounds the memory of a long text. An index refuses this many values, so the ignored ones do not matter.
+	var elements [query.MaxMembers + 2]json.RawMessage
 	if json.Unmarshal([]byte(text), &elements) != nil {
 		return nil, Errorf(dagkv.ErrInvalid, "%s %.64q is not a JSON array", name, text)
 	}
 	for _, element := range elements {
-		values = append(values, element)
+		if element != nil {
+			values = append(values, element)
+		}
 	}
 	return values, nil
 }
