@@ -9,8 +9,9 @@ import (
 	"github.com/norvane/dagkv/internal/valuemodel"
 )
 
-// maxParsedModels limits the parsed models that a process keeps, each of which takes about 5 MB.
-const maxParsedModels = 3
+// A process keeps maxParsedModels parsed models of any size, and further ones while all fit into maxParsedBytes.
+// One takes up to about 5 MB, and that of work orders 1 to 2 MB, so a tablet keeps one for each of its 8 datasets.
+const maxParsedModels, maxParsedBytes = 3, 16 << 20
 
 // model is a value model as the index stores it. The zero value is the untrained model.
 type model struct {
@@ -29,8 +30,9 @@ func makeModel(encoded []byte) model {
 func (m *model) getID() uint64 { return binary.BigEndian.Uint64(m.digest[:]) }
 
 type parsedModel struct {
-	digest [sha256.Size]byte
-	model  *valuemodel.Model
+	digest    [sha256.Size]byte
+	model     *valuemodel.Model
+	sizeBytes int
 }
 
 // parsedModels is shared by the datasets of a process. The most recently used model is last.
@@ -48,15 +50,26 @@ func (m *model) parse() (*valuemodel.Model, error) {
 	defer cache.Unlock()
 	entry := parsedModel{digest: m.digest}
 	if index := slices.IndexFunc(cache.list, func(cached parsedModel) bool { return cached.digest == m.digest }); index >= 0 {
-		entry.model = cache.list[index].model
+		entry = cache.list[index]
 		cache.list = slices.Delete(cache.list, index, index+1)
 	} else {
 		var err error
 		if entry.model, err = valuemodel.Parse(m.encoded); err != nil {
 			return nil, err
 		}
-		cache.list = slices.Delete(cache.list, 0, max(0, len(cache.list)+1-maxParsedModels))
+		entry.sizeBytes = entry.model.MeasureMemory()
 	}
-	cache.list = append(cache.list, entry)
+	cache.list = trimParsedModels(append(cache.list, entry))
 	return entry.model, nil
+}
+
+// trimParsedModels removes the least recently used models that exceed both limits.
+func trimParsedModels(list []parsedModel) []parsedModel {
+	sizeBytes := 0
+	for i, entry := range slices.Backward(list) {
+		if sizeBytes += entry.sizeBytes; sizeBytes > maxParsedBytes && len(list)-i > maxParsedModels {
+			return slices.Delete(list, 0, i+1)
+		}
+	}
+	return list
 }
