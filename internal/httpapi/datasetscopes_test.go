@@ -48,6 +48,7 @@ var scopedRequests = map[string]scopedRequest{
 	"GET /v1/attachments/{key}":  {target: "/v1/attachments/photo", showsData: true},
 	"PUT /v1/attachments/{key}":  {target: "/v1/attachments/second-photo", body: "content", isWrite: true},
 	"GET /v1/indexes/{name}":     {target: "/v1/indexes/places", showsData: true},
+	"POST /v1/indexes/{name}":    {target: "/v1/indexes/places", body: `[null,""]`, showsData: true},
 	"GET /v1/versions/{key}":     {target: "/v1/versions/orders/1", showsData: true},
 	"GET /v1/conflicts":          {},
 	"GET /v1/staged":             {},

@@ -35,6 +35,7 @@ var expectedEndpoints = map[dagkv.TokenAccess][]string{
 	dagkv.TokenRead: {
 		"GET /v1/attachments/{key}", "GET /v1/kv/{key}", "GET /v1/kv", "GET /v1/documents/{key}", "GET /v1/documents", "GET /v1/versions/{key}", "GET /v1/conflicts", "GET /v1/staged", "GET /v1/watch",
 		"GET /v1/changes", "POST /v1/changes", "GET /v1/history/{key}", "GET /v1/history", "GET /v1/status/conflicts", "GET /v1/status/record", "GET /v1/indexes/{name}",
+		"POST /v1/indexes/{name}",
 	},
 	dagkv.TokenWrite: {"PUT /v1/attachments/{key}", "PUT /v1/kv/{key}", "DELETE /v1/kv/{key}", "PATCH /v1/documents/{key}", "POST /v1/batch", "POST /v1/import", "GET /v1/ticket", "POST /v1/revert"},
 	dagkv.TokenAdmin: {
