@@ -23,6 +23,9 @@ const (
 	installationBlockCount = 8192
 	// To save that time, layers may exceed the bytes of their blocks by at most 1/maxExcessDivisor. Bytes are the cellular bill too.
 	maxExcessDivisor = 2
+	// A download by key ranges scans the whole state for each tablet, and the tablets of a relay wait for each other's scans.
+	// So it counts as 1/scanCostDivisor of the layers from the empty state.
+	scanCostDivisor = 8
 )
 
 // Backlog describes the blocks that a tablet lacks.
@@ -73,7 +76,7 @@ func (b Backlog) ChoosePlan(catalog *layer.Catalog, request *wire.Fetch) (_ Plan
 	// No block of a hole can be sent, and the state that would replace them is encoded for each tablet.
 	if crossesHole := hasHole && hole.First < best.replaced.End; !crossesHole && !b.IgnoresCost {
 		replaced := store.Range{First: max(best.replaced.First, b.Positions.First), End: best.replaced.End}
-		if b.prefersBlocks(replaced, best.fileBytes) || b.prefersKeyRanges(best) {
+		if b.prefersBlocks(replaced, best.fileBytes) || b.prefersKeyRanges(best, catalog) {
 			return nil, 0
 		}
 	}
@@ -129,7 +132,7 @@ func (b Backlog) prefersBlocks(replaced store.Range, fileBytes int64) bool {
 }
 
 // prefersKeyRanges counts the blocks after the last cut too, which a builder that lags leaves. It spares most large chains the samples of the log.
-func (b Backlog) prefersKeyRanges(c candidate) bool {
+func (b Backlog) prefersKeyRanges(c candidate, catalog *layer.Catalog) bool {
 	totalBytes := c.totalBytes + b.countBytes(store.Range{First: c.replaced.End, End: b.Positions.End}, math.MaxInt64)
 	maxBytes := maxRepetition * c.largestBytes
 	if c.replaced.First == 0 {
@@ -141,6 +144,11 @@ func (b Backlog) prefersKeyRanges(c candidate) bool {
 	}
 	// The estimate is that of the stored size, and may be wrong by a quarter.
 	stateBytes := b.EstimateState(b.Source, b.Positions)
+	if catalog.FromEmpty != nil && c.replaced.First > 0 {
+		for _, l := range catalog.FromEmpty.ListChain() {
+			stateBytes += l.File.GetStoredSize() / scanCostDivisor
+		}
+	}
 	if stateBytes < largeStateBytes {
 		return totalBytes > stateBytes*3/4 || b.Positions.End > c.replaced.End+layer.DefaultCutBlocks // A second plan would follow.
 	}
