@@ -96,27 +96,3 @@ func TestBacklogOfANewConnectionReturnsOwnBlocks(t *testing.T) {
 		t.Errorf("the tablet has received %d duplicates, expected its own block", count)
 	}
 }
-
-// The tablet writes one block in 81, and the relay returns as many of those as fit into one block in 128.
-func TestPushReturnsOwnBlocksWithinHalfTheBudget(t *testing.T) {
-	t.Parallel()
-	const roundCount, relayWriteCount = 32, 80
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	for index := range minBacklogEchoSessions {
-		network.connect(network.addNode(fmt.Sprint("idle-", index), false), relay)
-	}
-	network.connect(tablet, relay)
-	network.runFor(time.Second)
-	for round := range roundCount {
-		relay.writeDocuments(relayWriteCount/2, 2*round)
-		network.step()
-		tablet.writeDocuments(1, 1000+round)
-		relay.writeDocuments(relayWriteCount/2, 2*round+1)
-		network.runFor(tabletPushInterval)
-	}
-	network.runUntil(5*time.Second, "the tablet is current", func() bool { return tablet.store.View().End == relay.store.View().End })
-	if count, maxCount := tablet.totals.blocksDuplicate.Load(), uint64(roundCount*(relayWriteCount+1)/128); count < maxCount/2 || count > maxCount {
-		t.Errorf("the tablet has received %d duplicates, expected %d to %d", count, maxCount/2, maxCount)
-	}
-}

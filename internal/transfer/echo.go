@@ -13,9 +13,6 @@ import (
 // cores. So they stay in a push that is late or large, while they are at most one in schedule.EchoRatio.
 type echoBudget struct{ pushedCount, echoCount uint64 }
 
-// liveEchoRatio replaces schedule.EchoRatio for a tablet's other packs, each of which the relay would otherwise encode for that tablet alone.
-const liveEchoRatio = 2 * schedule.EchoRatio
-
 // maxPackEchoBlocks limits the peer's own blocks in one pack of a backlog. A longer run of them is cheaper to skip.
 const maxPackEchoBlocks = backlogAlignment / 16
 
@@ -39,12 +36,6 @@ func (b *echoBudget) fillHoles(all store.Range, lacking []store.Range, mayEcho f
 		}
 	}
 	return subtractRanges([]store.Range{all}, remaining)
-}
-
-// isEchoWorthwhile reports whether all is a backlog, or the peer gets compact packs and holes stay within liveEchoRatio.
-func (d *Sender) isEchoWorthwhile(all store.Range, holes []store.Range) bool {
-	b := &d.fetch.echoBudget
-	return all.Len() >= backlogAlignment || len(d.sentCompact.packs) > 0 && (b.echoCount+countPositions(holes))*(liveEchoRatio-1) <= b.pushedCount
 }
 
 // isPeerAuthor reports whether the peer has written all blocks at positions. A new connection has no control.echo of those.

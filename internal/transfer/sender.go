@@ -47,7 +47,7 @@ type Conditions struct {
 	IsLagging bool
 	// MayEcho allows a push to include a few of the peer's own blocks, so that it shares its pack.
 	MayEcho bool
-	// MayEchoBacklog allows the same in a backlog, and at half the rate in any pack for a tablet.
+	// MayEchoBacklog allows the same in a backlog.
 	MayEchoBacklog bool
 	// MayResumeHeaders says that the peer has wire.CapabilityResumedHeaders.
 	MayResumeHeaders bool
@@ -225,9 +225,8 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	// A run of back references would end at the first block that is left out.
 	isCostly := conditions.IsLagging || d.encoder.IsInRun()
 	if f.plan == nil {
-		lacking = f.echoBudget.fillHoles(all, lacking, func(holes []store.Range) bool {
-			return conditions.MayEcho && isCostly || conditions.MayEchoBacklog && d.isEchoWorthwhile(all, holes)
-		})
+		mayEcho := conditions.MayEcho && isCostly || conditions.MayEchoBacklog && all.Len() >= backlogAlignment
+		lacking = f.echoBudget.fillHoles(all, lacking, func([]store.Range) bool { return mayEcho })
 	}
 	if !conditions.IsLagging {
 		f.push = all
@@ -315,10 +314,10 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		f.packer.pending = subtractRanges(foreign, subtractRanges([]store.Range{all}, step.Send))
 		if !f.request.IsExclusive && !f.hasCaughtUp {
 			d.claimPending(conditions)
-		} else if conditions.MayEchoBacklog {
+		} else if conditions.MayEchoBacklog && all.Len() >= backlogAlignment {
 			// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
 			f.packer.pending = f.echoBudget.fillHoles(all, f.packer.pending, func(holes []store.Range) bool {
-				return d.isEchoWorthwhile(all, holes) && d.isPeerAuthor(subtractRanges(holes, subtractRanges([]store.Range{all}, foreign)))
+				return d.isPeerAuthor(subtractRanges(holes, subtractRanges([]store.Range{all}, foreign)))
 			})
 		}
 	case step.Done:
