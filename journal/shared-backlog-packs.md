@@ -56,6 +56,18 @@ That gave 53 and 32 s, which is within the noise of that machine. The case there
 - **That a timeout per step detects a slow editor.** Steps just below it would have held all tablets to 128 blocks a second.
 - **That the size estimate of a starved connection must change.** With aligned packs it caused under 1% of the encoded blocks. A tablet cannot tell starvation from a cut in its first pack, so its rule stays.
 
+## Reusing encoded packs
+
+A trace of `late_branch_starves_live_tablets` showed that the relay encoded each live block about ten times: for each tablet with an own write in the push, and for each one that had missed pushes after a cut.
+A sender now prefers the longest cached pack that starts at its position, unless that is under an eighth of what it would encode. `TestCatchUpReusesThePacksOfMissedPushes` shows it.
+In the other case, a third of the relay's time went to [values that tablets requested](bugs/tablet-drops-layer-with-its-bases.md).
+
+On four saturated cores, the ratio of `late_branch_is_encoded_for_each_tablet` was 2.00 to 2.22 in three profiled runs before, and 1.92, 1.90, 1.38, 1.68, 1.57, 1.40 afterwards.
+
+**Not kept:** own writes in pushes that are on time, up to one block in 128. Together with the reuse, that cut the encoding of live blocks from 0.73 to 0.22 CPU seconds in 10 s.
+But tablets got 1.005 copies in a fleet without faults, which must deliver each block once. With it, the starving case passed five of six runs on four cores.
+The sixth ended before its measurement, since the office lacked writes after 90 s. In a traced run with that result the case's own writes had queued behind starved tablets.
+
 ## What stands in the way
 
 - **A block is encoded three or four times**, not once: in a stored segment, in packs of 256 and of 64, and at the ends of pushes. That no longer grows with the tablets.
