@@ -15,7 +15,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The faults of forks, format 1, earlier builds and purges](merge-census.md)
 - [Versions that only a name can decide](undecided-versions.md)
 - [Collected purges after a clone](collected-purges.md)
-- [Failures of fresh simulator seeds](simulator-failures.md)
+- [Failures of fresh simulator seeds](simulator-failures.md), and [of 10,000 more](fresh-seeds.md)
+- [A full tablet, and the blocks of a retired log](full-tablet-and-retired-blocks.md)
 - [Reading a base, and copying values late](value-cache.md)
 - [Scans that skip dead keys](skip-ranges.md)
 - [Local calls](local-calls.md)
@@ -123,6 +124,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Forwarding between datasets, and the feed of all datasets](forward-and-feed.md)
 - [An independent test of datasets](testing-datasets.md)
 - [Auditing the promises](audit.md)
+- [The faster system at its limits, under faults](limits-under-faults.md)
+- [The review of the tests that had become weaker](weakened-tests.md)
 - [Faults found by use and by reading](review.md)
 - [Changes to checkers and fault tests](test-changes.md), and those for [attachments](test-changes-attachments.md), [backups](test-changes-backups.md), [counts](test-changes-counts.md), [documents](test-changes-documents.md), [feeds](test-changes-feeds.md), [erasure](test-changes-erasure.md), [imports](test-changes-imports.md), [the check before a wipe](test-changes-wipe-check.md),
   [clones and purges](test-changes-clones-and-purges.md), [purges in the simulator](test-changes-simulator-purges.md), [the stamps of imports](test-changes-import-stamps.md), [uploads and shared packs](test-changes-state-uploads-and-shared-packs.md), [waits](test-changes-waits-and-repeated-deletes.md) and [set-ups](test-changes-set-up-races.md)
