@@ -13,3 +13,5 @@
 **Cost.** Replaced models stay until they are evicted, so a node with small models keeps up to 16 MiB of them instead of three. Eight datasets with models of over 2 MB each still evict one another, and a parse takes 2.5 ms per MB.
 
 **Tests.** `TestModelsOfEightDatasetsAreParsedOnce` and `TestParsedModelsStayWithinTheirLimits`.
+One run of each build, with that load on three cores: the median get of 4 clients fell from 0.9 to 10.3 ms to 0.6 to 1.3 ms, and that of 32 clients from 40 to 16 ms.
+`valuemodel.Parse` fell from 9% of the CPU time to under 0.5%, and both peaks were 143 MiB. The 115 ms did not recur. Without the building indexes, the earlier build took 0.5 ms.
