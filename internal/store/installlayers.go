@@ -98,7 +98,20 @@ func (in *Installation) addLayerKey(key []byte, versions []layerfile.Version) er
 	if len(layers.missing) > maxMissingValues {
 		return ErrTooManyMissingValues
 	}
+	in.recordPurgedVersions(key)
 	return in.finishKey() // The names share their memory with the merger.
+}
+
+// recordPurgedVersions records the versions of key that a purge has removed between two layers. The earlier file may outlast the later one.
+func (in *Installation) recordPurgedVersions(key []byte) {
+	m := &in.keys
+	for version := range in.layers.merger.ListRemovedVersions {
+		// The index keeps names only below an entry.
+		isNamed := len(m.remote.entries) > 0 && (m.remoteNames.Contains(MakeName(version)) || m.remoteNames.MatchesShort(MakeName(version)))
+		if !isNamed && in.Purges.MayHaveSuperseded(version) {
+			m.purged.Add(key, version.Time)
+		}
+	}
 }
 
 // locateContent gives theirs a reference, or the decoded content of a chain that is too long, and reports whether it could.

@@ -64,7 +64,7 @@ func (s *Set) NewMerger(sources []Source) *Merger {
 	current, _ := s.getState()
 	m.reader.files = slices.Clone(m.reader.files)
 	for i, source := range sources {
-		f := &file{FileInfo: FileInfo{Number: current.lastNumber + 1 + uint64(i), Name: source.Name, ByteCount: source.Size}}
+		f := &file{FileInfo: FileInfo{Number: current.lastNumber + 1 + uint64(i), Name: source.Name, ByteCount: source.Size, hasPurgeRecord: true}}
 		if i > 0 && bytes.Equal(source.Model, sources[i-1].Model) {
 			f.model = m.inputs[i-1].model
 		} else {
@@ -170,6 +170,20 @@ func (m *Merger) ListNames(local []block.Version) names.Set {
 	set.Sort()
 	m.names, m.shorts = set, joined.Shorts
 	return set
+}
+
+// ListRemovedVersions yields the versions of the current key that an earlier layer has, and the last one has not.
+func (m *Merger) ListRemovedVersions(yield func(block.Version) bool) {
+	last := m.current[len(m.current)-1].record.Versions
+	for _, source := range m.current[:len(m.current)-1] {
+		for i := range source.record.Versions {
+			version := source.record.Versions[i].Version
+			_, isLive := slices.BinarySearchFunc(last, version, func(live layerfile.Version, version block.Version) int { return live.Version.Compare(version) })
+			if !isLive && !yield(version) {
+				return
+			}
+		}
+	}
 }
 
 // Locate finds the chain of a version of the current key. It reports whether the layers and local have all of it.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -97,8 +96,12 @@ type PurgedKeys struct {
 	isComplete bool
 }
 
-// ReadPurgedKeys reads the closed indexes in indexPaths, which may be damaged.
-func ReadPurgedKeys(fileSystem vfs.FS, indexPaths []string) (purged PurgedKeys, err error) {
+// ReadPurgedKeys reads the closed indexes in indexPaths, which may be damaged. s is their result of OpenIntact.
+func (s *Set) ReadPurgedKeys(indexPaths []string) (purged PurgedKeys, err error) {
+	if _, files := s.getState(); slices.ContainsFunc(files, func(f *file) bool { return !f.hasPurgeRecord }) {
+		return purged, nil
+	}
+	fileSystem := s.directory.FS
 	rows := index.NewIntactIterator(fileSystem, indexPaths, []byte(keyspace.PurgedKeys))
 	for len(purged.keys) < maxPurgedKeyCount && rows.Next() {
 		for row := rows.Value; !rows.IsDeleted && len(row) >= purgedKeyBytes; row = row[purgedKeyBytes:] {

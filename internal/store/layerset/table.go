@@ -34,7 +34,14 @@ type FileInfo struct {
 	ModelID uint64
 	// isDropped says that no value depends on the file, which may not be removed yet.
 	isDropped bool
+	// hasPurgeRecord says that each key purged since the adoption is in keyspace.PurgedKeys. Earlier builds have recorded none.
+	hasPurgeRecord bool
 }
+
+const (
+	flagDropped = 1 << iota
+	flagPurgeRecord
+)
 
 // table is the durable state of a Set. Its slice is replaced, never modified.
 type table struct {
@@ -46,7 +53,14 @@ func (t table) encode() []byte {
 	buffer := codec.AppendUints(nil, t.lastNumber)
 	for _, info := range t.files {
 		buffer = codec.AppendUints(buffer, info.Number, uint64(info.ByteCount), info.Size, info.ModelID)
-		buffer = codec.AppendBool(codec.AppendBytes(buffer, []byte(info.Name)), info.isDropped)
+		var flags uint64
+		if info.isDropped {
+			flags |= flagDropped
+		}
+		if info.hasPurgeRecord {
+			flags |= flagPurgeRecord
+		}
+		buffer = codec.AppendUints(codec.AppendBytes(buffer, []byte(info.Name)), flags)
 	}
 	return buffer
 }
@@ -66,7 +80,9 @@ func (r *tableReader) addRow(key, value []byte) error {
 	}
 	reader := codec.NewReader(value)
 	for r.lastNumber = max(r.lastNumber, reader.Uint()); reader.Len() > 0; {
-		info := FileInfo{Number: reader.Uint(), ByteCount: int64(reader.Uint()), Size: reader.Uint(), ModelID: reader.Uint(), Name: string(reader.Bytes()), isDropped: reader.Bool()}
+		info := FileInfo{Number: reader.Uint(), ByteCount: int64(reader.Uint()), Size: reader.Uint(), ModelID: reader.Uint(), Name: string(reader.Bytes())}
+		flags := reader.Uint()
+		info.isDropped, info.hasPurgeRecord = flags&flagDropped != 0, flags&flagPurgeRecord != 0
 		if !slices.ContainsFunc(r.files, func(other FileInfo) bool { return other.Number == info.Number }) {
 			r.files = append(r.files, info)
 		}

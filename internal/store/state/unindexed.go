@@ -29,7 +29,7 @@ func VisitUnindexedVersions(source IntactSource, hasAllNames bool, visit func(In
 	if s.unnamed, err = readUnnamedVersions(fileSystem, directories); err != nil {
 		return err
 	}
-	if s.purged, err = layerset.ReadPurgedKeys(fileSystem, directories); err != nil {
+	if s.purged, err = set.ReadPurgedKeys(directories); err != nil {
 		return err
 	}
 	s.files, s.entries = set.NewScan(), index.NewIntactIterator(fileSystem, directories, []byte{keyspace.State})
