@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -195,5 +196,20 @@ func TestLostVersionsOfAPeerAreRecordedOrRefused(t *testing.T) {
 	requireNoError(t, s.addLostVersions([]uint64{2, 5}, 3))
 	if hashes, err := s.ListLostVersions(); overflowError == nil || err != nil || !slices.Equal(hashes, []uint64{1, 2, 5}) {
 		t.Errorf("ListLostVersions = %v, %v after the error %v, expected 1, 2 and 5 after a refusal", hashes, err, overflowError)
+	}
+}
+
+func TestKeyOfALostVersionIsNotPurged(t *testing.T) {
+	t.Parallel()
+	s := newEditFixture(t, vfs.NewMem())
+	deletions := []Operation{{Key: []byte("lost"), Deleted: true}, {Key: []byte("other"), Deleted: true}}
+	requireNoError(t, s.Write(&Write{Author: "relay", Now: testTime, Operations: deletions}))
+	requireNoError(t, s.AddLostVersions([]uint64{hashLostVersion([]byte("lost"), block.Version{Time: 1})}))
+	purges, _, err := s.FindPurges(nil, s.View().End)
+	isPurged := func(key string) bool {
+		return slices.ContainsFunc(purges, func(purge Operation) bool { return string(purge.Key) == key })
+	}
+	if requireNoError(t, err); isPurged("lost") || !isPurged("other") {
+		t.Errorf("FindPurges has the lost key: %t, and the other: %t, expected only the second", isPurged("lost"), isPurged("other"))
 	}
 }

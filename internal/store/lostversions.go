@@ -6,12 +6,16 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 )
 
 // A version that AbandonDamagedValues has removed is counted and absent, like one whose key is purged. So its hash is recorded,
 // and passes to each node that takes this state. No collected purge removes a version with such a hash.
+// So only a tombstone can remove a holder's copy, and no node with that hash purges its key.
 
 const (
 	// MaxAbandonedVersions is the size of the record up to which a store gives up values, since the hashes precede each snapshot.
@@ -20,12 +24,26 @@ const (
 	MaxLostVersions = 4 * MaxAbandonedVersions
 )
 
-// lostVersionSetting starts the name of one setting for each hash, which follows in base 16.
-const lostVersionSetting = "lost/"
+const (
+	// lostVersionSetting starts the name of one setting for each hash, which follows in base 16.
+	lostVersionSetting = "lost/"
+	// lostDigestSetting has the digest of the last ReceiveLostVersions.
+	lostDigestSetting = "lost-digest"
+	// lostKeyMask selects the part of a hash that depends only on the key. Earlier builds have left it 0.
+	lostKeyMask uint64 = 0xffffffff << 32
+)
 
-// hashLostVersion has 32 bits, so one in 4 million purged versions matches a record of 1,024 hashes, and stays.
+func hashLostKey(key []byte) uint64 { return xxhash.Sum64(key) & lostKeyMask }
+
 func hashLostVersion(key []byte, version block.Version) uint64 {
-	return HashVersion(key, version) >> 32
+	return hashLostKey(key) | HashVersion(key, version)>>32
+}
+
+// containsLostKey reports whether a result of ListLostVersions may have a version of key.
+func containsLostKey(hashes []uint64, key []byte) bool {
+	keyHash := hashLostKey(key)
+	next, _ := slices.BinarySearch(hashes, keyHash)
+	return next < len(hashes) && hashes[next]&lostKeyMask == keyHash
 }
 
 func makeLostVersionSetting(hash uint64) string {
@@ -36,7 +54,7 @@ func makeLostVersionSetting(hash uint64) string {
 func (s *Store) ListLostVersions() (hashes []uint64, err error) {
 	suffixes, err := s.ListSettingNames(lostVersionSetting)
 	for _, suffix := range suffixes {
-		hash, parseError := strconv.ParseUint(suffix, 16, 32)
+		hash, parseError := strconv.ParseUint(suffix, 16, 64)
 		hashes, err = append(hashes, hash), errors.Join(err, parseError)
 	}
 	slices.Sort(hashes)
@@ -46,6 +64,21 @@ func (s *Store) ListLostVersions() (hashes []uint64, err error) {
 // AddLostVersions durably records the hashes of a peer. After an error the caller must not take that peer's state.
 func (s *Store) AddLostVersions(hashes []uint64) error {
 	return s.addLostVersions(hashes, MaxLostVersions)
+}
+
+// ReceiveLostVersions is AddLostVersions for a part of a peer's list, and then saves its digest.
+func (s *Store) ReceiveLostVersions(hashes []uint64, digest uint64) error {
+	if err := s.AddLostVersions(hashes); err != nil {
+		return err
+	}
+	_ = s.PutSettings(Setting{lostDigestSetting, codec.AppendUints(nil, digest)}) // Without it, the next peer repeats this part.
+	return nil
+}
+
+// GetLostDigest returns the digest of the last ReceiveLostVersions, or 0 if it cannot read one.
+func (s *Store) GetLostDigest() uint64 {
+	value, _ := s.GetSetting(lostDigestSetting)
+	return codec.NewReader(value).Uint()
 }
 
 // addLostVersions records all of hashes, or none if the record would exceed maxCount.
@@ -77,6 +110,10 @@ func (s *Store) isLostVersion(key []byte, version block.Version, purges *PurgeWi
 	if !purges.MayHaveSuperseded(version) {
 		return false, nil
 	}
-	value, err := s.GetSetting(makeLostVersionSetting(hashLostVersion(key, version)))
+	hash := hashLostVersion(key, version)
+	value, err := s.GetSetting(makeLostVersionSetting(hash))
+	if value == nil && err == nil {
+		value, err = s.GetSetting(makeLostVersionSetting(hash &^ lostKeyMask))
+	}
 	return value != nil, err
 }

@@ -32,7 +32,12 @@ type PurgeWitnesses = frontier.PurgeWitnesses
 
 // FindPurges returns the operations of one block that purges the next keys after startAfter whose live versions are all tombstones
 // below log position end, and not dated after the clock. lastKey is nil after the last key. The write fails with ErrConditionFailed if one of those keys has changed.
+// It omits the keys of ListLostVersions.
 func (s *Store) FindPurges(startAfter []byte, end uint64) (operations []Operation, lastKey []byte, err error) {
+	lostHashes, err := s.ListLostVersions()
+	if err != nil {
+		return nil, nil, err
+	}
 	scanner, err := s.NewScanner(nil, startAfter)
 	if err != nil {
 		return nil, nil, err
@@ -57,7 +62,7 @@ func (s *Store) FindPurges(startAfter []byte, end uint64) (operations []Operatio
 		if key == nil || err != nil {
 			return operations, nil, err
 		}
-		if lastKey = append(lastKey[:0], key...); isPurgeable(live) {
+		if lastKey = append(lastKey[:0], key...); isPurgeable(live) && !containsLostKey(lostHashes, key) {
 			operations = append(operations, Operation{Key: bytes.Clone(key), Deleted: true, Purged: true, Condition: isPurgeable})
 			size += len(key) + len(live)*block.VersionBytes
 		}

@@ -187,8 +187,8 @@ func (r *Replica) raiseOwnMark() {
 	}
 }
 
-// makeHello takes the result of readVersion1Mark.
-func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
+// makeHello takes the results of readVersion1Mark and Store.GetLostDigest.
+func (s *Session) makeHello(version1Mark readiness.Mark, lostDigest uint64) *wire.Hello {
 	r := s.replica
 	r.devices.connectionCount++
 	s.device = deviceSession{connectionID: r.devices.connectionCount, sentMark: r.devices.table.GetMark(s.peer.Name)}
@@ -197,7 +197,7 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 	}
 	hello := &wire.Hello{Genesis: r.getDataset(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
 	hello.Revision, hello.Capabilities, hello.IsUploadOnly = wire.Revision, s.capabilities, r.isUploadOnly
-	hello.ExpectedBytes = s.sender.Size.Estimate()
+	hello.ExpectedBytes, hello.LostDigest = s.sender.Size.Estimate(), lostDigest
 	hello.IncarnationID, s.rows.sentIncarnationID = r.record.current.IncarnationID, r.record.current.IncarnationID
 	if s.peer.IsRelay {
 		hello.IsMetered = r.isMetered

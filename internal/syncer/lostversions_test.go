@@ -145,3 +145,20 @@ func TestKnownFaultEarlierReleasePassesOnALossAsAPurge(t *testing.T) {
 	network.maintainUntil(time.Minute, "the holder takes the state", func() bool { return holder.hasKey("later/0") })
 	expectFailure(t, holder.hasKey("lost"), "a holder removes its copy of a lost version")
 }
+
+func TestListOfLostVersionsContinuesAfterAKnownDigest(t *testing.T) {
+	t.Parallel()
+	hashes := make([]uint64, 3*lostVersionsPerMessage-1)
+	for i := range hashes {
+		hashes[i] = uint64(i + 1)
+	}
+	messages := splitLostVersions(hashes, 0)
+	for i, known := range messages {
+		if rest := splitLostVersions(hashes, known.Digest); len(messages) != 3 || len(rest) != 2-i || len(rest) > 0 && rest[0].Digest != messages[i+1].Digest {
+			t.Errorf("%d of %d messages follow the digest of message %d, expected the later ones of 3", len(rest), len(messages), i)
+		}
+		if rest := splitLostVersions(append([]uint64{0}, hashes...), known.Digest); len(rest) != 3 {
+			t.Errorf("%d messages of a list with another first hash follow the digest of message %d, expected 3", len(rest), i)
+		}
+	}
+}

@@ -83,6 +83,8 @@ type Session struct {
 	hasFailed   bool
 	hasHello    bool
 	hello       wire.Hello
+	// sentLostDigest is the last wire.LostVersions.Digest of this session.
+	sentLostDigest uint64
 	// hasReadOnlyAnnouncement replaces offer.hasAnnouncement for a read-only peer.
 	hasReadOnlyAnnouncement bool
 	// secondRelayRefusedAt is when the peer last refused wire.PredicateOnTwoRelays. It is zero again after standbyRequestDuration.
@@ -139,7 +141,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	})
 	s.recordReceived(now)
 	s.recordActivity(now)
-	version1Mark := r.readVersion1Mark(peer.Name)
+	version1Mark, lostDigest := r.readVersion1Mark(peer.Name), r.store.GetLostDigest()
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -151,7 +153,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.restoreWindow()
 	s.delayDuplicateFetch(now)
 	s.sender.Size.Expect(r.connectionSizes[s.getLinkName()])
-	s.queue(s.makeHello(version1Mark))
+	s.queue(s.makeHello(version1Mark, lostDigest))
 	s.askAboutHoles()
 	s.queueEdgeMessages()
 	s.sendAnnouncement(now)
@@ -349,7 +351,7 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	case *wire.Pruned:
 		return s.handlePruned(m)
 	case *wire.LostVersions:
-		return s.replica.store.AddLostVersions(m.Hashes)
+		return s.replica.store.ReceiveLostVersions(m.Hashes, m.Digest)
 	case *wire.SnapshotResumed:
 		return s.handleSnapshotResumed(now)
 	case *wire.Answer:

@@ -62,6 +62,8 @@ type Hello struct {
 	HasMetNoRelay bool
 	// ExpectedBytes, unless it is 0, is how much the sender expects this connection to carry before it is cut.
 	ExpectedBytes uint64
+	// LostDigest is the last LostVersions.Digest that the sender has received, or 0.
+	LostDigest uint64
 }
 
 func (m *Hello) listFields() []field {
@@ -78,6 +80,7 @@ func (m *Hello) listFields() []field {
 		{11, "expected-bytes", makeUint(&m.ExpectedBytes)},
 		{12, "metered", makeBool(&m.IsMetered)},
 		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
+		{15, "lost-digest", makeUint(&m.LostDigest)},
 	}
 }
 

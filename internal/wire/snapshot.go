@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"math"
-
 	"github.com/norvane/dagkv/internal/block"
 )
 
@@ -84,9 +82,12 @@ type VerifyRequest struct{ noFields }
 const MaxLostVersions = 1024
 
 // LostVersions precedes a LayerOffer and the reply to a SnapshotOpen, repeatedly if necessary. It has the hashes of versions that damage has removed from a state, and that no purge explains.
-type LostVersions struct{ Hashes []uint64 }
+type LostVersions struct {
+	Hashes []uint64
+	// Digest identifies the sender's ascending list up to the last of Hashes. No peer repeats that prefix after a Hello with it.
+	Digest uint64
+}
 
 func (m *LostVersions) listFields() []field {
-	makeHash := func(hash *uint64) value { return makeBoundedUint(hash, math.MaxUint32) }
-	return []field{{1, "hashes", makeList(&m.Hashes, MaxLostVersions, makeHash)}}
+	return []field{{1, "hashes", makeList(&m.Hashes, MaxLostVersions, makeUint[uint64])}, {2, "digest", makeUint(&m.Digest)}}
 }
