@@ -8,22 +8,24 @@ import (
 // maxReplacedOrigins bounds the earlier objects whose late patches merge with an imported row. It keeps the newest ones.
 const maxReplacedOrigins = 8
 
-// replacedOrigin is an object without patches that a row of an import has replaced.
+// replacedOrigin is an object without patches that a row of an import has replaced, or a put or a delete that a revert of that object had undone.
 type replacedOrigin struct {
 	origin Origin
 	// changedNames are the top-level members that this row has changed, and no later one. It is never modified.
 	changedNames []string
+	// undoneEdits are the reverted patches of the origins that this object had undone. It is never modified.
+	undoneEdits []Dot
 }
 
 // ReplaceByRow returns what an import at the time clock stores for row, in place of d. That is a put with an origin of its own,
 // whose stamps let the late patches of d merge. It returns row itself if that is not a compact object, or if d has patches.
 func (d *Document) ReplaceByRow(row []byte, clock int64, maxBytes int) []byte {
 	var next Document
-	if d.IsPatched() || next.Parse(row, uint64(min(max(clock, 1), maxTime))) != nil || !bytes.Equal(next.EncodeObject(), row) {
+	if d.HasEditsToKeep() || next.Parse(row, uint64(min(max(clock, 1), maxTime))) != nil || !bytes.Equal(next.EncodeObject(), row) {
 		return row
 	}
 	previous, isChanged := parseMembers(d.EncodeObject()), make(map[string]bool)
-	newest := replacedOrigin{origin: Origin{time: d.origin.time, checksum: d.origin.checksum}}
+	newest := replacedOrigin{origin: Origin{time: d.origin.time, checksum: d.origin.checksum}, undoneEdits: d.vector.dots}
 	for _, member := range next.members.All() {
 		previous.ensureMember(member.name, member.quotedName)
 	}
@@ -33,10 +35,14 @@ func (d *Document) ReplaceByRow(row []byte, clock int64, maxBytes int) []byte {
 		}
 	}
 	next.replacedOrigins = []replacedOrigin{newest}
-	for _, earlier := range d.replacedOrigins[:min(len(d.replacedOrigins), maxReplacedOrigins-1)] {
+	for _, undone := range d.undoneOrigins {
+		next.replacedOrigins = append(next.replacedOrigins, replacedOrigin{origin: undone})
+	}
+	for _, earlier := range d.replacedOrigins {
 		earlier.changedNames = slices.DeleteFunc(slices.Clone(earlier.changedNames), func(name string) bool { return isChanged[name] })
 		next.replacedOrigins = append(next.replacedOrigins, earlier)
 	}
+	next.replacedOrigins = next.replacedOrigins[:min(len(next.replacedOrigins), maxReplacedOrigins)]
 	stored, err := next.EncodeStored(maxBytes)
 	if err != nil {
 		return row
@@ -92,6 +98,15 @@ func (d *Document) canAdoptReplaced(other *Document) bool {
 	return true
 }
 
+// restoreUndoneEdits adds the undoneEdits of the replaced origins to the vector. The row cannot have them there, since it would count as patched.
+func (d *Document) restoreUndoneEdits() {
+	for _, replaced := range d.replacedOrigins {
+		for _, dot := range replaced.undoneEdits {
+			d.vector.addDot(dot)
+		}
+	}
+}
+
 // removeBaseLeaves removes the leaves of the put from n and its descendants.
 func (n *node) removeBaseLeaves() {
 	if n.branch == nil {
@@ -117,7 +132,16 @@ func (e *stampEncoder) appendReplacedOrigins(origins []replacedOrigin) {
 				}
 				e.buffer = quoteText(e.buffer, name)
 			}
-			e.appendText("]]")
+			e.appendText("]")
+			separator := ",[["
+			for _, dot := range replaced.undoneEdits {
+				e.appendText(separator).appendNumber(dot.writer).appendText(",").appendNumber(dot.time).appendText("]")
+				separator = ",["
+			}
+			if len(replaced.undoneEdits) > 0 {
+				e.appendText("]")
+			}
+			e.appendText("]")
 		}
 	})
 }
@@ -128,6 +152,13 @@ func (s *stampDecoder) readReplacedOrigins(array []byte) {
 			tuple := s.readTuple(element)
 			replaced := replacedOrigin{origin: s.readOrigin(tuple[0])}
 			s.visitElements(tuple[1], func(name []byte) { replaced.changedNames = append(replaced.changedNames, string(s.readString(name))) })
+			s.visitElements(tuple[2], func(element []byte) {
+				pair := s.readTuple(element)
+				dot := Dot{s.readNumber(pair[0], maxTime), s.readNumber(pair[1], maxTime)}
+				if s.check(dot.hasWriter() && len(replaced.undoneEdits) < MaxWriters) {
+					replaced.undoneEdits = append(replaced.undoneEdits, dot)
+				}
+			})
 			d.replacedOrigins = append(d.replacedOrigins, replaced)
 		}
 	})

@@ -111,6 +111,7 @@ func (d *Document) alignOrigins(other *Document, value []byte, versionTime uint6
 		}
 		*d, *other = *other, *d
 	}
+	d.restoreUndoneEdits()
 	isChanged := d.listChangedNames(other.origin)
 	for _, member := range other.members.All() {
 		if isChanged[string(member.name)] {
