@@ -134,3 +134,59 @@ func TestRevertUndoesAPatchThatHasMergedWithARow(t *testing.T) {
 		})
 	}
 }
+
+func TestRowAfterARevertMergesWithPatchesOfTheRevertedPut(t *testing.T) {
+	for _, hasRevertedPatch := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasRevertedPatch), func(t *testing.T) {
+			relay, faulty, tablet := openImportingNodes(t, `{"a":1,"b":1,"c":1,"d":1}`)
+			importOrder(t, faulty, `{"a":9,"b":9,"c":1,"d":1}`)
+			if hasRevertedPatch {
+				patchDocument(t, faulty, "order", `{"d":9}`, nil)
+			}
+			copyHistory(t, faulty, tablet)
+			copyHistory(t, faulty, relay)
+			if outcome := revertOrder(t, relay, "left", time.Unix(1, 0)); outcome != dagkv.RevertRestored {
+				t.Fatalf("the outcome is %s, expected restored", outcome)
+			}
+			importOrder(t, relay, `{"a":2,"b":1,"c":1,"d":1}`)
+			importOrder(t, relay, `{"a":3,"b":1,"c":1,"d":1}`)
+			waitForLaterClock(t, relay, "order")
+			patchDocument(t, tablet, "order", `{"c":2}`, nil)
+			copyHistory(t, tablet, relay)
+			expectDocument(t, relay, "order", `{"a":3,"b":1,"c":2,"d":1}`, 2, 0)
+			patchDocument(t, tablet, "order", `{"a":4}`, nil)
+			copyHistory(t, tablet, relay)
+			expectDocument(t, relay, "order", `{"a":4,"b":1,"c":2,"d":1}`, 2, 1)
+		})
+	}
+}
+
+func TestOfflinePatchOfAMergeKeepsItsLatePatchReverted(t *testing.T) {
+	for _, replacement := range []string{"row", "revert"} {
+		t.Run(replacement, func(t *testing.T) {
+			relay, faulty, tablet := openImportingNodes(t, `{"a":1,"b":1,"c":1}`)
+			if replacement == "row" {
+				importOrder(t, relay, `{"a":2,"b":1,"c":1}`)
+			} else {
+				putValue(t, relay, "order", `{"a":2,"b":1,"c":1}`)
+				copyHistory(t, relay, tablet)
+				putValue(t, tablet, "order", `{"a":8,"b":8,"c":8}`)
+				copyHistory(t, tablet, faulty)
+				copyHistory(t, tablet, relay)
+				revertOrder(t, relay, "right", time.Unix(1, 0))
+			}
+			patchDocument(t, faulty, "order", `{"b":9}`, nil)
+			copyHistory(t, faulty, relay)
+			copyHistory(t, relay, tablet)
+			expectDocument(t, tablet, "order", `{"a":2,"b":9,"c":1}`, 2, 0)
+			for _, expected := range []dagkv.RevertOutcome{dagkv.RevertRestored, dagkv.RevertEdited} {
+				if outcome := revertOrder(t, relay, "left", time.Unix(1, 0)); outcome != expected {
+					t.Fatalf("the outcome is %s, expected %s", outcome, expected)
+				}
+			}
+			patchDocument(t, tablet, "order", `{"c":2}`, nil)
+			copyHistory(t, tablet, relay)
+			expectDocument(t, relay, "order", `{"a":2,"b":1,"c":2}`, 2, 0)
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/keyhistory"
+	"github.com/norvane/dagkv/internal/keyvalue"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -20,8 +21,10 @@ type documentReverter struct {
 	key  []byte
 	live []store.Entry
 	// origin is that of the version that would win without the selected writes.
-	origin    document.Origin
-	reversion document.Reversion
+	origin document.Origin
+	// originVersion is a version of origin, of which only the other origins that it accepts are valid.
+	originVersion document.Document
+	reversion     document.Reversion
 	// heads are the versions of origin that are live, or that only selected versions of other origins supersede.
 	heads []block.Version
 	// earlierReverts caches findEarlierRevert.
@@ -39,7 +42,7 @@ func (r *reverter) planDocument(operation *store.Operation, live []store.Entry, 
 	}
 	isPlainTarget := !merged.HasStamps()
 	d := &documentReverter{reverter: r, key: operation.Key, live: live, origin: merged.GetOrigin(), reversion: document.Reversion{Document: &merged}}
-	d.earlierReverts = make(map[document.Origin]block.Version)
+	d.earlierReverts, d.originVersion = make(map[document.Origin]block.Version), merged
 	stamp := &document.RevertStamp{Author: r.options.Author, SinceMillis: r.getSinceMillis()}
 	if merged.IsPatched() {
 		if err := d.findImportedOrigin(); err != nil {
@@ -106,6 +109,13 @@ func (d *documentReverter) parseVersion(parsed *document.Document, step *keyhist
 	return !step.Deleted && parsed.Parse(step.Value, step.BlockVersion.Time) == nil && d.origin.Matches(parsed.GetOrigin())
 }
 
+// isLatePatch reports whether step is a patch that has merged with the versions of d.origin, although it has another origin.
+func (d *documentReverter) isLatePatch(step *keyhistory.Step) bool {
+	var parsed document.Document
+	return keyvalue.ParseStamped(&parsed, step.Value) && parsed.IsPatched() &&
+		d.originVersion.AcceptsPatchesOf(parsed.GetOrigin()) && !d.originVersion.HasUndoneTime(parsed.GetOrigin())
+}
+
 // mergeHeads sets d.heads and their merge, with the late patches of an earlier revert or of an imported row.
 func (d *documentReverter) mergeHeads() error {
 	var otherOrigins []block.Version
@@ -114,7 +124,8 @@ func (d *documentReverter) mergeHeads() error {
 		return err
 	}
 	var parsed document.Document
-	walk.isRetained = func(step *keyhistory.Step) bool { return d.parseVersion(&parsed, step) }
+	// A selected late patch needs new edits of its leaves too, since an offline patch of its merge lacks those of the put.
+	walk.isRetained = func(step *keyhistory.Step) bool { return d.parseVersion(&parsed, step) || d.isLatePatch(step) }
 	for {
 		step, isCertain, err := walk.findNext()
 		switch {

@@ -23,7 +23,7 @@ func (d *documentReverter) findImportedOrigin() error {
 			return err
 		}
 		if isCertain && parsed.Parse(step.Value, step.BlockVersion.Time) == nil && parsed.HasReplacedOrigin(d.origin) {
-			d.origin = parsed.GetOrigin()
+			d.origin, d.originVersion = parsed.GetOrigin(), parsed
 		}
 	}
 }
@@ -37,7 +37,7 @@ func (d *documentReverter) findRestoredOrigin() error {
 			return err
 		}
 		if parsed.Parse(step.Value, step.BlockVersion.Time) == nil && parsed.HasUndoneOrigin(d.origin) {
-			d.origin = parsed.GetOrigin()
+			d.origin, d.originVersion = parsed.GetOrigin(), parsed
 		}
 	}
 	return nil
