@@ -26,7 +26,7 @@ type stampDecoder struct {
 
 var stampFieldNames = [...]string{
 	"base", "writers", "dots", "totals", "others", "root", "last", "origin", "checksum", "times", "ranks", "recent",
-	"replaced", "object", "row", revertStampName,
+	"undone", "undone_times", "replaced", "object", "row", revertStampName,
 }
 
 // parseStamps ignores unknown members of stamps, which a later release may add.
@@ -70,6 +70,7 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 		}
 	}
 	s.visitMembers(getField("dots"), s.readVisibleDot)
+	s.readUndoneStamps(getField("undone"), getField("undone_times"))
 	d.AddUndoneOrigins(s.undoneOrigins...)
 	s.visitMembers(getField("totals"), s.readTotals)
 	s.visitElements(getField("others"), s.readOther)

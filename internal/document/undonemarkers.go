@@ -45,6 +45,15 @@ func (s *stampDecoder) readUndoneMarker(stamp node) (isMarker bool) {
 	return found
 }
 
+// readUndoneStamps reads the members in which builds before the markers stored the same. It accepts nil for an absent one.
+func (s *stampDecoder) readUndoneStamps(origins, times []byte) {
+	s.visitElements(origins, func(element []byte) { s.undoneOrigins = append(s.undoneOrigins, s.readOrigin(element)) })
+	if times != nil {
+		tuple := s.readTuple(times)
+		s.document.undoneTimes.addRange(timeRange{s.readNumber(tuple[0], maxTime), s.readNumber(tuple[1], maxTime), s.readOptionalNumber(tuple[2])})
+	}
+}
+
 // readMarkerNumbers returns 0 for the numbers that text lacks.
 func (s *stampDecoder) readMarkerNumbers(text []byte) (numbers [3]uint64) {
 	for i, part := range bytes.SplitN(text, []byte("."), len(numbers)) {

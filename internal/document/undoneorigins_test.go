@@ -122,3 +122,12 @@ func TestUndoneMarkersAreNoMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoneStampsOfEarlierBuildsAreRead(t *testing.T) {
+	parsed := mergeValues(t, `{"a":1,"_dagkv":{"base":[3,4],"undone":[[5,7]],"undone_times":[20,30]}}`)
+	for origin, expected := range map[Origin]bool{{time: 5, checksum: 7}: true, {time: 5, checksum: 8}: false, {time: 25}: true, {time: 31}: false} {
+		if actual := parsed.HasUndoneOrigin(origin); actual != expected {
+			t.Errorf("HasUndoneOrigin(%v) is %t, expected %t", origin, actual, expected)
+		}
+	}
+}

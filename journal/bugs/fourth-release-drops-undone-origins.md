@@ -12,6 +12,6 @@
 
 **Other places.** That release still drops `replaced`, the author in `base` and the digests, so [a late patch of a replaced row](plain-import-hides-offline-patch.md) is a whole conflict after its patch.
 
-**Cost.** 47 B per undone origin instead of 27. No release has written the earlier stamps, which are now ignored.
+**Cost.** 47 B per undone origin instead of 27. The earlier stamps `undone` and `undone_times` are still read. At first they were ignored, since no release had written them, and a reverted put then returned after an upgrade from such a build (`TestUndoneStampsOfEarlierBuildsAreRead`).
 
 **Tests.** `fourth_release_patch_drops_undone_origins`, `TestUndoneMarkersAreNoMembers`.
