@@ -1145,7 +1145,7 @@ components:
     Forbidden: {description: "The token lacks the access level, or is limited to other datasets, or the device may not write the dataset.", content: *errorContent}
     NotFound: {description: "The key, the dataset or the path is absent. A read of a deleted key has an ETag.", content: *errorContent}
     StaleTicket:
-      description: The write would supersede a version that is newer than its ticket.
+      description: The write would supersede a version that is newer than its ticket, or any version with a ticket that has expired.
       headers:
         Dagkv-Ticket: {description: A new ticket. An import has none., schema: {type: string}}
       content: *errorContent

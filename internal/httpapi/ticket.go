@@ -34,5 +34,7 @@ func (x *exchange) parseStart(defaultGracePeriod time.Duration) (remotecall.Star
 	}
 	ticket.Time = ticket.Time.Add(age)
 	gracePeriod, err := x.parseDuration(protocol.GracePeriodParameter, 0)
-	return remotecall.Start{Ticket: ticket, IsFromClient: true, HasGracePeriod: hasGracePeriod, GracePeriod: gracePeriod, AwaitedWrites: x.query["after"]}, err
+	start := remotecall.Start{Ticket: ticket, IsFromClient: true, HasGracePeriod: hasGracePeriod, GracePeriod: gracePeriod, AwaitedWrites: x.query["after"]}
+	start.IsExpired = !hasGracePeriod && x.arrivalTicket.Time.Sub(ticket.Time) > remotecall.MaxTicketDelay
+	return start, err
 }

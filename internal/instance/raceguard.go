@@ -39,6 +39,7 @@ func (g *Gate) NewRaceGuard(ctx context.Context) *store.RaceGuard {
 	}
 	guard := store.NewRaceGuard(start.Position, protectedFrom)
 	guard.ConfirmationCount, guard.KeepsBackdated = confirmationCount, isOfRun && start.HasGracePeriod && start.GracePeriod == 0
+	guard.IsExpired = start.IsExpired
 	if guard.KeepsBackdated && len(start.AwaitedWrites) > 0 {
 		guard.AwaitedEnd = g.findAwaitedEnd(run, start.AwaitedWrites)
 	}

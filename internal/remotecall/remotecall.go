@@ -11,6 +11,10 @@ import (
 // DefaultGracePeriod is that of a put, a delete, a patch or a batch without a ticket. It lets concurrent writes of one key succeed.
 const DefaultGracePeriod = time.Second
 
+// MaxTicketDelay is the longest time from a ticket to the arrival of a request without a grace period that may supersede a version.
+// It must exceed a round trip, since the repetition of a refused request takes one.
+const MaxTicketDelay = 5 * time.Second
+
 // Ticket is a point in one node's merge order and clock. A call that carries it started after that point.
 type Ticket struct {
 	// RunID is the sum of the random ID of the open store to which Position refers, and of its count of confirmations.
@@ -39,6 +43,8 @@ type Start struct {
 	Ticket
 	// IsFromClient says that the client supplied Ticket. Otherwise the node issued it when the request arrived.
 	IsFromClient bool
+	// IsExpired says that the request has no grace period, and arrived over MaxTicketDelay after Ticket.Time.
+	IsExpired bool
 	// HasGracePeriod exempts the versions that are dated before Ticket.Time plus GracePeriod.
 	HasGracePeriod bool
 	GracePeriod    time.Duration

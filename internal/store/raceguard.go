@@ -21,6 +21,8 @@ var ErrNewerVersion = errors.New("another write changed the key while this reque
 type RaceGuard struct {
 	// ConfirmationCount is Store.CountConfirmations at the start.
 	ConfirmationCount uint64
+	// IsExpired counts as a Confirmation of every key. An import may have skipped any of them on a node whose join block has not arrived.
+	IsExpired bool
 	// KeepsBackdated says that a put or a delete does not supersede a version that merges after the start and is dated before it,
 	// since a slow clock may have dated that. It stays a conflict, as if it had replicated after the request.
 	KeepsBackdated bool
@@ -80,6 +82,9 @@ func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, writes *wr
 	}
 	if len(live) == 0 {
 		return nil
+	}
+	if g.IsExpired {
+		return fmt.Errorf("%w: the ticket has expired, so a newer import on another node may have a line for key %.64q", ErrNewerVersion, operation.Key)
 	}
 	return writes.confirmations.checkKey(operation.Key, g)
 }
