@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/control"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // requireRevocationFromAPeer requires a start without revocations, after which a resent one is saved.
@@ -25,11 +26,14 @@ func TestTabletReportsRevocationsThatAreDestroyedInEveryCopy(t *testing.T) {
 	for _, path := range control.ListPaths(n.config.FS, "/control", RecordName) {
 		n.writeFile(path, make([]byte, 4096))
 	}
+	reopened, err := Open(n.config)
+	requireNoError(t, err)
 	var log bytes.Buffer
 	n.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
 	if n.requireRevocationFromAPeer(); !strings.Contains(log.String(), "saved revocations are damaged") {
 		t.Fatalf("the log is %q, expected a report of the damage", log.String())
 	}
+	knownfault.ExpectFailure(t, len(reopened.Set.List()) == 1, `the tablet starts without revocations, expected that of "stolen"`)
 }
 
 func TestRevocationThatNoWriteHasSavedIsNotConfirmed(t *testing.T) {
