@@ -17,4 +17,7 @@
 One fleet has only `default`, and another has the same writes in north. Release 2bb644c archives either at the root, without a name or a statement.
 Once the relay is lost and no peer has a descriptor, the restored node has nothing else to read. It must serve the first archive as `default`, and may not serve the second. The same holds for [the missing mark of a closed `default`](backup-opens-default-after-new-ca.md).
 
+That binds the node, not the operator, who knows what was archived. A restore could refuse an archive without statements until it is given the dataset's name. That would stop the released restore command for every fleet without datasets, and is not built.
+The pair does not cover [a tablet that is seeded from such an archive](seeded-tablet-keeps-other-datasets.md), which has neither a proof nor a test.
+
 **Tests.** `TestKnownFaultUnnamedDatasetIsServedAsTheDefault` is expected to fail. `TestBackupOfOneDatasetRestoresUnderItsName`, `TestAnotherDatasetIsNotServedAsTheDefault` and `dataset_backup_restores_as_default`.

@@ -17,6 +17,9 @@
 
 In one execution a relay of the third release has purged a key without a signature, and all relays are then lost for good. In the other, a modified tablet has written that purge in the relay's name, and all relays are lost too.
 The joining node receives the same state from that tablet in both. It must take it in the first, since no other copy of the dataset exists.
+That pair needs a dataset that can have a purge without a valid signature: one of the third release, or of a previous CA. In any other, a node could tell if its credentials or the descriptor said so, under the CA's signature.
+Nothing records that today, and it is left to try.
+
 While a relay is only absent, a wait would tell. That [was built](retired-relay-stops-new-tablet.md) for new tablets, and withdrawn, since no absent relay may stop a new device.
 
 **Tests.** `TestKnownFaultNodeWithoutAReadyRelayTakesAForgedPurge` is expected to fail. `TestRecoveringNodeTakesNoUnprovenPurgeBesideARelay`, `TestWipedRelaysTakeAnUnprovenPurgeFromATablet`.

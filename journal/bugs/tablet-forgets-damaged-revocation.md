@@ -29,6 +29,7 @@ That ends once its digest of the revocations equals a relay's, and it survives a
 
 No rule can decide the first. A fleet has the relays A and B, a tablet's copies are all destroyed, and it reaches only A, which reports no revocation. In one execution A is revoked and hides that. In the other B is revoked and gone, and A has missed it.
 The tablet has the same bytes in both. It must upload to A in the second, where waiting for another relay never ends. The same holds for two tablets in a fleet without relays.
+The pair assumes that the damage reaches everything that depends on the revocation, a saved digest too. More copies only make that rarer.
 
 **A wrong first version** saved the entry at once, over files whose read errors could have passed. `TestDestroyedRevocationsStopOnlyARelay` showed that. The lost files now stand for the entry.
 
