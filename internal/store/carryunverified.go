@@ -33,7 +33,7 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 	entry, err := s.FindContextEntry(span.Writer)
 	compared, _, compareError := s.compareRun(run)
 	// CarryJournal has the runs that are not merged, and reports their destroyed blocks.
-	if span.Last, err = run.Last.Dot.Sequence, errors.Join(err, compareError); entry.Count < span.Last || compared.isLastDestroyed || err != nil {
+	if span.Last, err = run.Last.Dot.Sequence, errors.Join(err, compareError); entry.Count < span.Last || compared.hasDestroyedBlock() || err != nil {
 		return err
 	}
 	var byteCount int64

@@ -54,8 +54,8 @@ type unmergedRun struct {
 	journal.Run
 	// The context counts countedCount of its blocks, which may be a clone's. A hash proves mergedCount, and the journal has storedCount of the others.
 	countedCount, mergedCount, storedCount uint64
-	// isLastDestroyed says that no copy of the last block is left, and that no hash proves its count.
-	isLastDestroyed bool
+	// destroyed, unless its dot is zero, is a block of which no copy is left, and whose count no hash proves.
+	destroyed block.Ref
 }
 
 func (d *dataDirectory) openJournal() (err error) {
@@ -155,8 +155,9 @@ func (s *Store) compareRun(run journal.Run) (found unmergedRun, isMerged bool, e
 		if len(s.GetLatestView().Holes) == 0 {
 			found.countedCount--
 		}
-		last := journal.Span{Writer: run.GetWriter(), First: run.Last.Dot.Sequence, Last: run.Last.Dot.Sequence}
-		found.isLastDestroyed = run.GetEnd() > s.journal.GetProgress().RemovedNumber && s.journal.CountStored(last) == 0
+		if found.destroyed, err = s.findDestroyedBlock(run); err != nil {
+			return found, false, err
+		}
 	} else if entry.Count > 0 {
 		counted, err := s.journal.FindRef(run.Base + entry.Count)
 		if err != nil {
@@ -164,10 +165,14 @@ func (s *Store) compareRun(run journal.Run) (found unmergedRun, isMerged bool, e
 		}
 		if entry.EndsWith(counted) || counted.ID == (block.ID{}) && run.Base+entry.Count <= s.journal.GetProgress().RemovedNumber {
 			found.mergedCount = entry.Count
+		} else if counted.ID != (block.ID{}) {
+			if found.destroyed, err = s.findDestroyedBlock(run); err != nil {
+				return found, false, err
+			}
 		}
 	}
 	found.storedCount = s.journal.CountStored(found.getSpan())
-	return found, found.storedCount == 0 && found.countedCount == run.Last.Dot.Sequence && !found.isLastDestroyed, nil
+	return found, found.storedCount == 0 && found.countedCount == run.Last.Dot.Sequence && !found.hasDestroyedBlock(), nil
 }
 
 // HasUnmergedWrites reports whether a block of this device is neither merged nor carried, unless only a peer that has confirmed it still has it.
@@ -215,6 +220,9 @@ func (s *Store) MergeJournal() error {
 	}
 	generation := s.View().Generation
 	for _, run := range unmerged {
+		if err := s.reportCountedParent(run); err != nil {
+			return err
+		}
 		if err := s.visitSpan(run.getSpan(), func(p *pack.Pack) error {
 			result, err := s.IngestMergeable(p, s.options.Now())
 			if err == nil && result.Merged+result.Duplicates < p.Len() {
@@ -271,8 +279,8 @@ func (s *Store) CarryJournal(areAncestorsRetired bool) error {
 		if s.needsCarriers(run) {
 			writers = append(writers, run.GetWriter())
 		}
-		if run.isLastDestroyed {
-			run.countedCount = min(run.countedCount, run.Last.Dot.Sequence-1)
+		if run.hasDestroyedBlock() {
+			run.countedCount = min(run.countedCount, run.destroyed.Dot.Sequence-1)
 		}
 		for _, missing := range s.journal.ListMissing(max(run.Base+max(run.countedCount, deliveredCount), s.journal.GetProgress().PeerNumber)) {
 			if missing.Writer == run.GetWriter() {
@@ -378,12 +386,17 @@ func (s *Store) RestoreOwnBlocks(p *pack.Pack) error {
 }
 
 // selectSpan returns the blocks of span in p, as packs of consecutive ones.
-// It omits a clone's block with the last dot of the run, which would hide that the run's own block is destroyed.
+// It omits a clone's block with the last dot of span, which would hide that the run's own block is destroyed.
 func (s *Store) selectSpan(p *pack.Pack, span journal.Span) (packs []*pack.Pack, err error) {
-	run, _ := s.journal.FindRun(span.Writer)
+	last := block.Ref{Dot: block.Dot{Writer: span.Writer, Sequence: span.Last}}
+	if slices.Contains(p.Dots[p.ExternalCount:], last.Dot) {
+		if last.ID, err = s.findMissingID(span); err != nil {
+			return nil, err
+		}
+	}
 	isSelected := func(index int) bool {
 		ref := p.GetBlockLink(index).Ref()
-		return span.Contains(ref.Dot) && (ref.Dot != run.Last.Dot || ref.ID == run.Last.ID || run.Last.ID == block.ID{})
+		return span.Contains(ref.Dot) && (ref.Dot != last.Dot || ref.ID == last.ID || last.ID == block.ID{})
 	}
 	for first := 0; first < p.Len(); first++ {
 		next, end := p.GetBlockLink(first).Dot, first

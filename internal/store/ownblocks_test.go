@@ -423,3 +423,33 @@ func TestDestroyedLastWriteIsReportedUnderThePrunedBranchOfAClone(t *testing.T) 
 		})
 	}
 }
+
+// Only the link of the next block has the hash of a destroyed write that is not the last.
+func TestDestroyedEarlierWriteIsReportedBesideTheLongerBranchOfAClone(t *testing.T) {
+	for variant := range 10 {
+		cloneCount, isPruned := 1+variant/2, variant%2 == 1
+		t.Run(fmt.Sprint("count=", cloneCount, ",pruned=", isPruned), func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.put(100, 100, 100, 100)
+			f.store.close()
+			intact, destroyed, branch := f.history.blocks[3:5], f.history.blocks[2], slices.Clone(f.history.blocks[:2])
+			f.destroyEverywhere(destroyed.Operations[0].Value[:32], 0)
+			for index := range cloneCount {
+				dot := block.Dot{Writer: destroyed.Dot.Writer, Sequence: destroyed.Dot.Sequence + uint64(index)}
+				branch = append(branch, f.history.addKeyedBlock(t, dot, fmt.Sprint("clone/", index), branch[len(branch)-1].hash))
+			}
+			s := openBesideJournal(t, f.disk, branch...)
+			if isPruned {
+				s.pruneAll()
+			}
+			requireNoError(t, s.refillJournal(SpaceCritical))
+			requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: destroyed.Dot.Writer, First: destroyed.Dot.Sequence}))
+			if requireNoError(t, s.CarryJournal(false)); s.GetLoss().LostCount != 1 {
+				t.Errorf("the loss is %+v, expected 1 block", s.GetLoss())
+			}
+			for _, written := range intact {
+				s.requireVersionCount(string(written.Operations[0].Key), 1)
+			}
+		})
+	}
+}
