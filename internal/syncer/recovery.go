@@ -79,12 +79,15 @@ func (r *Replica) maintainDisk(ctx context.Context, now time.Time) bool {
 	return hasRepairs || hasRetired || hasRereads
 }
 
-// joinDotlessHeads follows a catch-up. A hole drops the children of a head with the zero dot, so no merge would replace that head. It takes the mutex itself.
+// joinDotlessHeads follows a catch-up. A hole drops the children of a head with the zero dot, so no merge would replace that head.
+// A node without a hole joins only the heads that a recovering device awaits, since that device's hole drops such a head too. It takes the mutex itself.
 func (r *Replica) joinDotlessHeads() error {
 	r.mutex.Lock()
 	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites
+	view := r.store.View()
+	isAwaited := view.HasDotless() && r.readiness.ambiguousDigest == view.Digest()
 	r.mutex.Unlock()
-	if !hasCaughtUp || r.isRestoringWrites.Load() || !r.store.View().CoversZeroDot() {
+	if !hasCaughtUp || r.isRestoringWrites.Load() || !view.CoversZeroDot() && !isAwaited {
 		return nil
 	}
 	return r.store.JoinDotlessHeads()

@@ -102,6 +102,10 @@ func (s *Session) sendHeads(request *wire.HeadsRequest, question readiness.Quest
 	rows := table.GetRowSet().ListSelected(request.Selection)
 	isAnswered := question.AnsweredRunID == r.config.RunID && question.AnsweredState == current.State
 	hasLaterHeads := question.AmbiguousDigest != block.ID{} && question.AmbiguousDigest != view.Digest()
+	if question.AmbiguousDigest == view.Digest() && view.HasDotless() {
+		r.readiness.ambiguousDigest = question.AmbiguousDigest
+		r.requestMaintenance()
+	}
 	if isAnswered && !hasLaterHeads && len(rows) == 0 {
 		return
 	}

@@ -218,3 +218,20 @@ func TestAmbiguousTargetIsSentAgainOnlyWithOtherHeads(t *testing.T) {
 		}
 	}
 }
+
+// The hole of the origin drops a head of format 1, and no write replaces that head.
+func TestAmbiguousFormat1HeadIsJoinedForARecovery(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	relay.writeLegacy("late", 10)
+	end := network.connect(network.addNode("tablet", false), relay)
+	network.maintainFor(time.Second)
+	hasDotlessHead := func() bool { return relay.store.View().Heads[0].Dot.IsLegacy() }
+	if !hasDotlessHead() {
+		t.Fatal("the relay has joined its head before any question")
+	}
+	held := readiness.Question{Name: "relay", AnsweredRunID: relay.config.RunID, AnsweredState: StateReady, AmbiguousDigest: relay.store.View().Digest()}
+	end.receive(&wire.HeadsRequest{RunID: 1, Path: []string{"origin"}, Questions: []readiness.Question{held}})
+	network.maintainUntil(time.Minute, "the relay has a head with a dot", func() bool { return !hasDotlessHead() })
+}
