@@ -99,6 +99,10 @@ func (s *Store) addLostVersions(hashes []uint64, maxCount int) error {
 	} else if len(recorded)+len(settings) > maxCount {
 		return fmt.Errorf("%d lost versions exceed the limit of %d", len(recorded)+len(settings), maxCount)
 	}
+	// The layers of a relay may precede the return of these versions.
+	if err := s.RequireVerification(); err != nil {
+		return err
+	}
 	if err := s.PutSettings(settings...); err != nil {
 		return err
 	}
