@@ -42,7 +42,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Client runs one plan at a time. It is safe for concurrent use. Only HandleOffer, Advance and Close use the disk.
+// Client runs one plan at a time. It is safe for concurrent use. Only HandleOffer, Advance, Expire and Close use the disk.
 type Client struct {
 	config                 Config
 	layerFiles, modelFiles *files.Store
@@ -179,7 +179,14 @@ func (c *Client) Update(now time.Time, conditions Conditions) (pausesFetches boo
 }
 
 // Expire is the part of an erasure for the received files. They go as soon as no relay continues their plan.
+// A plan stays if it has only its models, which no erasure removes.
 func (c *Client) Expire() {
+	entries, err := c.layerFiles.List()
+	if err == nil && !slices.ContainsFunc(entries, func(entry files.Entry) bool {
+		return !c.config.Store.HoldsLayerFile(entry.String()) && (!entry.IsPartial || !c.layerFiles.RemoveEmptyPartial(entry.Ref))
+	}) {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.machine.isExpired = c.machine.hasFiles; c.machine.isExpired {
@@ -353,6 +360,8 @@ func (c *Client) removeUnneededFiles() (err error) {
 	if c.saved == nil {
 		if err = c.config.FS.Remove(c.getPlanPath()); errors.Is(err, fs.ErrNotExist) {
 			err = nil
+		} else if err == nil {
+			err = fileutil.SyncDirectory(c.config.FS, c.config.Directory) // A power loss would otherwise resume an installed plan.
 		}
 	}
 	removeFrom := func(directory *files.Store, isNeeded func(files.Entry) bool) {

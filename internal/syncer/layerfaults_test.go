@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/layer"
 	"github.com/norvane/dagkv/internal/layersync"
@@ -206,4 +208,40 @@ func TestTabletThatIsCurrentByBlocksRemovesItsFailedPlan(t *testing.T) {
 	f.relays[0].removeLayerFiles()
 	f.connect(f.tablet, f.relays[0])
 	f.maintainUntil(time.Minute, "the status has no saved bytes", f.isCurrent)
+}
+
+func TestInstalledPlanDoesNotResumeAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := newLayerFleet(t)
+	disk := vfs.NewCrashableMem()
+	f.tablet.close()
+	f.tablet.fs, f.tablet.skipsGenesis = disk, true
+	f.tablet.open()
+	f.startDownload().bytesPerStep = 1 << 20
+	f.finish(1)
+	image := disk.CrashClone(vfs.CrashCloneCfg{})
+	f.tablet.close()
+	f.tablet.fs = image
+	if f.tablet.open(); f.tablet.layerClient.GetStatus().HasPlan {
+		t.Errorf("the status is %+v, expected no plan", f.tablet.layerClient.GetStatus())
+	}
+}
+
+func TestErasureEndsOnlyAPlanWithBytesOfALayer(t *testing.T) {
+	t.Parallel()
+	for _, hasLayerBytes := range []bool{false, true} {
+		f := newLayerFleet(t)
+		if hasLayerBytes {
+			f.startDownload()
+		} else {
+			f.connect(f.tablet, f.relays[0]).peer.holdsFrame = func(frame []byte) bool { return frame[0] == wire.GetKind(&wire.FileRequest{}) }
+			f.maintainUntil(time.Minute, "the tablet has a plan", func() bool { return f.tablet.layerClient.GetStatus().HasPlan })
+		}
+		f.tablet.disconnect()
+		f.maintainFor(time.Minute)
+		f.tablet.layerClient.Expire()
+		if f.maintainFor(time.Second); f.tablet.layerClient.GetStatus().HasFiles == hasLayerBytes {
+			t.Errorf("hasLayerBytes %t: the status is %+v, expected files only without such bytes", hasLayerBytes, f.tablet.layerClient.GetStatus())
+		}
+	}
 }
