@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/api"
 	"github.com/norvane/dagkv/internal/budget"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
@@ -185,6 +186,9 @@ func streamLines[Line any](x *exchange, lines iter.Seq2[Line, error], appendLine
 	writer := &chunkWriter{exchange: x}
 	flush := writer.flush
 	for line, err := range lines {
+		if _, isResumable := errors.AsType[*api.DamagedKeyError](err); isResumable && len(writer.chunk) > 0 {
+			flush(writer.chunk) // The client continues after the damaged key, so it needs every earlier line.
+		}
 		if err != nil {
 			return err
 		}
