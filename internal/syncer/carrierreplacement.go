@@ -17,12 +17,19 @@ type carrierReplacement struct {
 	// isActive holds from the request for state until the staged blocks have been ingested again.
 	isActive bool
 	retry    backoff.Backoff
+	// logEnd and storedCount are those of the view in which the wait began, or zero. They are fixed then, so that live writes cannot outrun the announcements.
+	logEnd, storedCount uint64
 }
 
 // replaceUndecidedCarriers runs in Maintain.
 func (r *Replica) replaceUndecidedCarriers(now time.Time) {
 	c, view := &r.carrierReplacement, r.store.View()
 	isWaiting := view.StagedCount > 0 && view.MissingCount == 0 && !view.IsSweeping && len(r.store.ListUndecided()) > 0
+	if !isWaiting {
+		c.logEnd, c.storedCount = 0, 0
+	} else if c.storedCount == 0 {
+		c.logEnd, c.storedCount = view.End, view.BlockCount+view.StagedCount
+	}
 	if !isWaiting && !c.isActive {
 		if view.StagedCount == 0 {
 			c.retry.Reset()
@@ -33,7 +40,11 @@ func (r *Replica) replaceUndecidedCarriers(now time.Time) {
 	isDownloading := r.isDownloading() || r.snapshotClient.AwaitsSender(now)
 	var sender *Session
 	if isWaiting && c.retry.IsDue(now) && !r.undecided.isAsking {
-		sender = r.findCarrierReplacer(now, view.BlockCount+view.StagedCount)
+		storedCount := view.BlockCount + view.StagedCount
+		if view.Replication.ReplicatedEnd >= c.logEnd {
+			storedCount = min(storedCount, c.storedCount)
+		}
+		sender = r.findCarrierReplacer(now, storedCount)
 	}
 	if sender != nil {
 		c.isActive = true

@@ -41,3 +41,27 @@ func TestTabletTakesTheStateOfARelayThatGivesNoVerdict(t *testing.T) {
 		})
 	}
 }
+
+// The tablet always stores more blocks than the relay has last announced.
+func TestTabletTakesStateInPlaceOfAVerdictWhileItWrites(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, holder := network.addNode("relay", true), network.addNode("holder", false)
+	relay.config.OmittedCapabilities = []wire.Capability{wire.CapabilityVerdicts}
+	relay.carryLostVersion()
+	relay.overwriteKey()
+	tablet, holderEnd := network.addNodeFromState("tablet", relay), holder.store.View().End
+	holder.carryLostVersion()
+	relay.copyBlocks(holder, store.Range{First: holderEnd, End: holder.store.View().End})
+	relay.write("later", 1)
+	network.connect(tablet, relay)
+	var writeCount int
+	network.maintainUntil(time.Minute, "the tablet has the relay's write", func() bool {
+		writeCount++
+		tablet.write(fmt.Sprint("live-", writeCount), 1)
+		return tablet.hasKey("later/0")
+	})
+	if versions := tablet.listVersions("key"); len(versions) != 1 || !slices.Equal(versions, relay.listVersions("key")) {
+		t.Errorf("the tablet has the versions %v, expected the relay's 1", versions)
+	}
+}

@@ -13,8 +13,11 @@ The installation still checks each version, so the count only avoids a useless d
 
 **Failed attempt.** The first version left the open versions in place once a download was running, and the installation waited for them.
 
+The second compared each announcement with the node's present count, which live writes keep ahead of it. A model reviewer saw tablets behind a real relay of that release wait for a minute, until the writes stopped.
+The count is now that of the start of the wait, once the node's own writes up to then are replicated. In the same load of 30 writes/s, they merged again within 5 s.
+
 **Other places.** A recovery's own carriers still wait for an upgraded peer, and so does an installation on a tablet that writes that very key during the download.
 
 **Cost.** One snapshot of the changed keys for each such edit, until a peer is upgraded.
 
-**Tests.** `upgraded_tablet_stalls_behind_earlier_relay`, `TestTabletTakesTheStateOfARelayThatGivesNoVerdict`.
+**Tests.** `upgraded_tablet_stalls_behind_earlier_relay`, `TestTabletTakesTheStateOfARelayThatGivesNoVerdict`, `TestTabletTakesStateInPlaceOfAVerdictWhileItWrites`.
