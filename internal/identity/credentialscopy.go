@@ -3,6 +3,9 @@ package identity
 import (
 	"bytes"
 	"encoding/base64"
+	"os"
+	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -44,9 +47,24 @@ func recoverFromCopy(path string) (*Credentials, []byte) {
 	sharesFirstBlock := func(blockType string) bool {
 		return bytes.Contains(joinedLines, base64.StdEncoding.AppendEncode(nil, DecodePEM(saved, blockType)[0]))
 	}
-	isOverwritten := len(data) == len(saved) && (bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data))
-	if fileutil.IsUnreadable(err) || isOverwritten || sharesFirstBlock(pemPrivateKey) || sharesFirstBlock(pemCertificate) {
+	isOverwritten := len(data) == len(saved) && (bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data)) && !hasForeignText(data, saved)
+	if fileutil.IsUnreadable(err) && !isNewerThanCopy(path) || isOverwritten || sharesFirstBlock(pemPrivateKey) || sharesFirstBlock(pemCertificate) {
 		return credentials, saved
 	}
 	return nil, nil
+}
+
+// base64Run is too long to occur in random bytes, and short enough that a line of PEM with one damaged byte still has a match.
+var base64Run = regexp.MustCompile(`[A-Za-z0-9+/]{24}`)
+
+// hasForeignText reports whether data has base64 text that saved lacks, as what is left of another enrolment does.
+func hasForeignText(data, saved []byte) bool {
+	return slices.ContainsFunc(base64Run.FindAll(data, -1), func(run []byte) bool { return !bytes.Contains(saved, run) })
+}
+
+// isNewerThanCopy reports whether the file at path has been written after its copy. A read error changes no modification time.
+func isNewerThanCopy(path string) bool {
+	file, err := os.Stat(path)
+	saved, savedError := os.Stat(path + CopySuffix)
+	return err == nil && savedError == nil && file.ModTime().After(saved.ModTime())
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
@@ -38,7 +40,12 @@ func TestCredentialsLoadFromTheirCopyOnlyAfterDamage(t *testing.T) {
 
 	replacement, err := enrollDevice(t, fleet, "second", RoleTablet).Encode()
 	requireNoError(t, err)
-	for name, faulty := range map[string][]byte{"empty": nil, "truncated": replacement[:300], "joined lines": bytes.ReplaceAll(replacement, []byte("\n"), []byte(" "))} {
+	flipped := bytes.Clone(replacement)
+	flipped[70] ^= 0x80
+	for name, faulty := range map[string][]byte{
+		"empty": nil, "truncated": replacement[:300], "joined lines": bytes.ReplaceAll(replacement, []byte("\n"), []byte(" ")),
+		"flipped": flipped, "partly zeroed": append(bytes.Clone(replacement[:512]), make([]byte, len(data)-512)...),
+	} {
 		requireNoError(t, os.WriteFile(path, faulty, 0o600))
 		if _, err := LoadCredentials(path); err == nil {
 			t.Errorf("the copy is loaded in place of a replacement that is %s", name)
@@ -50,10 +57,40 @@ func TestCredentialsLoadFromTheirCopyOnlyAfterDamage(t *testing.T) {
 	}
 }
 
+func TestUnreadableCredentialsLoadOnlyFromALaterCopy(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the read error comes from /proc/self/mem")
+	}
+	path := filepath.Join(t.TempDir(), "tablet.pem")
+	data, err := enrollDevice(t, createFleet(t), "tablet", RoleTablet).Encode()
+	requireNoError(t, err)
+	requireNoError(t, WriteSecret(path+CopySuffix, data))
+	requireNoError(t, os.Symlink("/proc/self/mem", path))
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		requireNoError(t, os.Chtimes(path+CopySuffix, time.Time{}, time.Now().Add(offset)))
+		if _, err := LoadCredentials(path); (err == nil) != (offset > 0) {
+			t.Errorf("with a copy that is newer by %s, LoadCredentials = %v", offset, err)
+		}
+	}
+}
+
 func TestKnownFaultCredentialsWithoutACopyDoNotSurviveDamage(t *testing.T) {
 	data, err := enrollDevice(t, createFleet(t), "relay", RoleRelay).Encode()
 	requireNoError(t, err)
 	data[len(data)/2] ^= 1
 	_, err = loadBytes(t, data)
 	knownfault.ExpectFailure(t, err == nil, "a flipped bit makes a credentials file invalid unless a node has written its copy")
+}
+
+func TestKnownFaultDestroyedEnrolmentIsReplacedByItsPredecessor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "relay.pem")
+	earlier, err := enrollDevice(t, createFleet(t), "relay", RoleRelay).Encode()
+	requireNoError(t, err)
+	requireNoError(t, WriteSecret(path, earlier))
+	_, err = SyncCredentialsCopy(path)
+	requireNoError(t, err)
+	// A power loss has kept the size of the new enrolment, and none of its content.
+	requireNoError(t, WriteSecret(path, make([]byte, len(earlier))))
+	_, err = LoadCredentials(path)
+	knownfault.ExpectFailure(t, err != nil, "the copy of the earlier enrolment is loaded in place of a new one that is destroyed")
 }

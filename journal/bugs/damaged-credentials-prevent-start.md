@@ -17,4 +17,4 @@ A control file in the data directory was rejected. Operators copy that directory
 
 **Cost.** A second file with the key. A node that may not write beside its credentials has no copy, and neither has one that has not yet started.
 
-**Tests.** `TestCredentialsLoadFromTheirCopyOnlyAfterDamage`, `TestNodeRepairsItsCredentialsFile`. No test injects the read error.
+**Tests.** `TestCredentialsLoadFromTheirCopyOnlyAfterDamage`, `TestNodeRepairsItsCredentialsFile`. [A later fix](damaged-enrolment-revives-old-ca.md) narrowed what counts as damage.
