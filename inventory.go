@@ -77,7 +77,7 @@ func (h *host) findOrCreateGenesis(name string, isNew bool) (BlockID, error) {
 		return BlockID(genesis), nil
 	}
 	if !isNew && h.hasOnlyTabletInventories() {
-		return "", fmt.Errorf("%w: the fleet has changed its CA, and no relay has reported the earlier datasets, so %q may exist. "+
+		return "", fmt.Errorf("%w: a tablet has lost its descriptors, as at a change of CA, and no relay has reported the earlier datasets, so %q may exist. "+
 			"Connect a device that has it, or pass its --genesis; if the name is new, pass --new", ErrNotReady, name)
 	}
 	genesis, _, err := initStore(h.directory.GetPath(name), h.credentials.Name)

@@ -53,8 +53,12 @@ type Config struct {
 type Store struct {
 	// Set may change at any time. Save makes it durable.
 	Set statement.Set
-	// VoidDatasets has the name and genesis of each descriptor of another CA that Open has found. It does not change afterwards.
+	// VoidDatasets has the name and genesis of each descriptor of another CA that Open has found, and then
+	// the entries of voidInventory. It does not change afterwards.
 	VoidDatasets []statement.Entry
+
+	// voidInventory is what this device has reported under another CA, which may have had no descriptor of those datasets.
+	voidInventory []statement.Entry
 
 	config Config
 	// mutex is held during a save, and guards the rest.
@@ -80,7 +84,9 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	s.savedCount.Store(int64(s.Set.CountChanges()))
-	return s, s.loadBackup()
+	err = s.loadBackup()
+	s.VoidDatasets = append(s.VoidDatasets, s.voidInventory...)
+	return s, err
 }
 
 func getRecordName(shard int) string { return RecordPrefix + strconv.Itoa(shard) }
@@ -133,10 +139,13 @@ func (s *Store) loadShard(shard int) error {
 
 // recordVoid takes a statement of another CA.
 func (s *Store) recordVoid(void *statement.Statement) {
-	if void.Key == statement.DescriptorKey(statement.DefaultDataset) {
+	switch {
+	case void.Key == statement.DescriptorKey(statement.DefaultDataset):
 		s.Set.CloseDefault()
-	} else if void.Descriptor != nil {
+	case void.Descriptor != nil:
 		s.VoidDatasets = append(s.VoidDatasets, statement.Entry{Dataset: void.Descriptor.Name, Genesis: void.Descriptor.Genesis})
+	case void.Key == statement.InventoryKey(s.config.Credentials.Name):
+		s.voidInventory = void.Entries
 	}
 }
 
