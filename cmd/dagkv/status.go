@@ -48,6 +48,9 @@ func newStatusCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
+		if status := &datasets[0].Status; *untilCurrent && session.dataset == "" && len(datasets) == 1 && status.Health.Code == dagkv.HealthLeft {
+			return session.output.printResult(status, "%s has left all its datasets, and stores no data", escapeText(status.Name))
+		}
 		return printStatuses(session, datasets, *verbose)
 	})
 }
