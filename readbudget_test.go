@@ -161,6 +161,18 @@ func checkShortScan(t *testing.T, node *dagkv.Node) {
 	}
 }
 
+// headCountSampler records the largest head count of node at any Read.
+type headCountSampler struct {
+	io.Reader
+	node         *dagkv.Node
+	maxHeadCount int
+}
+
+func (s *headCountSampler) Read(buffer []byte) (int, error) {
+	s.maxHeadCount = max(s.maxHeadCount, s.node.Status().HeadCount)
+	return s.Reader.Read(buffer)
+}
+
 func TestHistoryImportLimitsHeads(t *testing.T) {
 	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
 	genesis, err := block.ParseHash(string(node.Status().Dataset))
@@ -173,8 +185,13 @@ func TestHistoryImportLimitsHeads(t *testing.T) {
 		requireNoError(t, err)
 		file = car.AppendBlock(file, sha256.Sum256(canonical), canonical)
 	}
-	if count, err := node.ImportHistory(newTestContext(t), bytes.NewReader(file)); err != nil || count != blockCount {
+	// The import ends with a join, so only the samples from its course show the limit.
+	input := &headCountSampler{Reader: bytes.NewReader(file), node: node}
+	if count, err := node.ImportHistory(newTestContext(t), input); err != nil || count != blockCount {
 		t.Fatalf("ImportHistory = %d, %v, expected %d", count, err, blockCount)
+	}
+	if input.maxHeadCount > 20<<10 {
+		t.Errorf("the node has had %d heads, expected at most 16,384 and one pack of 4,096", input.maxHeadCount)
 	}
 	if count := node.Status().HeadCount; count > 16<<10 {
 		t.Errorf("the node has %d heads, expected at most 16,384", count)
