@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -16,8 +17,7 @@ import (
 func (s *Session) identifyBlocks(refs []block.Ref) {
 	log := s.replica.store
 	var dotted, dotless []block.Ref
-	var dotlessPositions []uint64
-	var dottedEnd uint64
+	var dottedPositions, dotlessPositions []uint64
 	for _, ref := range refs {
 		if !ref.Dot.IsLegacy() {
 			continue
@@ -37,14 +37,45 @@ func (s *Session) identifyBlocks(refs []block.Ref) {
 		if ref.Dot.IsLegacy() {
 			dotless, dotlessPositions = append(dotless, ref), append(dotlessPositions, position)
 		} else {
-			dotted, dottedEnd = append(dotted, ref), max(dottedEnd, position+1)
+			dotted, dottedPositions = append(dotted, ref), append(dottedPositions, position)
 		}
 	}
 	if len(dotless) > 0 {
 		s.sendIdentified(dotless, log.FindDotlessWitness(dotlessPositions))
 	}
 	if len(dotted) > 0 {
-		s.sendIdentified(dotted, store.ListRefs(s.selectWitness(dottedEnd)))
+		s.identifyDotted(dotted, dottedPositions)
+	}
+}
+
+// identifyDotted sends refs, which are at positions, with a witness that fits a message. A peer would take them by their counts without one.
+func (s *Session) identifyDotted(refs []block.Ref, positions []uint64) {
+	heads := store.ListRefs(s.selectWitness(slices.Max(positions) + 1))
+	if len(heads) <= wire.MaxMissingCount {
+		s.sendIdentified(refs, heads)
+		return
+	}
+	for witness := range slices.Chunk(heads, wire.MaxMissingCount) {
+		ancestors, err := dag.FindAncestors(s.replica.store, witness)
+		if err != nil {
+			return // The peer repeats its probe.
+		}
+		var covered, remaining []block.Ref
+		var remainingPositions []uint64
+		for i, position := range positions {
+			if store.IsFilledPosition(position) {
+				position = store.GetFilledHoleEnd(position) - 1
+			}
+			if ancestors.Contains(position) {
+				covered = append(covered, refs[i])
+			} else {
+				remaining, remainingPositions = append(remaining, refs[i]), append(remainingPositions, position)
+			}
+		}
+		s.sendIdentified(covered, witness)
+		if refs, positions = remaining, remainingPositions; len(refs) == 0 {
+			return
+		}
 	}
 }
 
