@@ -282,7 +282,6 @@ func (s *openScan) close() {
 
 func (g *ScanGroups) newScanGroup() *scanGroup {
 	group := &scanGroup{members: make(map[*openScan]struct{})}
-	group.client.BlockedCount.Store(1) // Each member subtracts 1 while it reads.
 	group.client.Revoke = func() { go g.evictScanGroup(group) }
 	return group
 }
@@ -300,6 +299,8 @@ func (g *ScanGroups) joinScanGroup(scan *openScan, spare *scanGroup) *scanGroup 
 		if spare.lease == nil {
 			return nil
 		}
+		// Each member subtracts 1 while it reads. A revocation before the first has joined would evict nothing, and is not repeated.
+		spare.client.BlockedCount.Store(1)
 		group, spare.memtableID, g.byMemtable[id] = spare, id, spare
 	}
 	group.members[scan] = struct{}{}
