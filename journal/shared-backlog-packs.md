@@ -63,6 +63,7 @@ A sender now prefers the longest cached pack that starts at its position, unless
 In the other case, a third of the relay's time went to [values that tablets requested](bugs/tablet-drops-layer-with-its-bases.md).
 
 On four saturated cores, the ratio of `late_branch_is_encoded_for_each_tablet` was 2.00 to 2.22 in three profiled runs before, and 1.92, 1.90, 1.38, 1.68, 1.57, 1.40 afterwards.
+Six more runs on shared cores gave 1.24 to 1.81 with 456 to 739 cuts, and just over 2.50 with 869, so the case keeps its marker.
 
 **Not kept:** own writes in pushes that are on time, up to one block in 128. Together with the reuse, that cut the encoding of live blocks from 0.73 to 0.22 CPU seconds in 10 s.
 But tablets got 1.005 copies in a fleet without faults, which must deliver each block once. With it, the starving case passed five of six runs on four cores.
