@@ -1,30 +1,41 @@
 # Fresh simulator seeds on 4028846b
 
-The seeds from 700001 on ran on 4028846b, one process each. Their numbers hold for that commit. The table has the failures among the first 5,576 that finished, and 705651. A model traced the failures, and widened no exemption.
+The seeds 700001 to 710000 ran on 4028846b, one process each. COUNTS Their numbers hold for that commit.
+Two models traced the failures, and widened no exemption. 24 of those seeds pass on that commit with the fixes below.
 
 | Seeds | Failure | Cause | Status |
 |---|---|---|---|
 | 700422 | A superseded version is a conflict. | [A snapshot omitted a key that had only lost a version.](bugs/snapshot-omits-removal-without-new-version.md) | Fixed |
-| 673, from a run of the seeds with format 1 below 1,200 | A destroyed write is not reported. | [A clone's block passed for it.](bugs/block-of-clone-hides-destroyed-write.md) | Fixed |
+| 702853, 709883, and 673 from a run of the seeds with format 1 below 1,200 | A destroyed write is not reported. | [A clone's block or count passed for it.](bugs/block-of-clone-hides-destroyed-write.md) | Fixed |
 | 700084, 700759, 701090, 701221, 703096, and 795 from that run | Upgraded tablets do not converge. | The simulator left `HasOnlyTabletAddresses` unset, which a real node sets. So its tablets waited for the verdict of a relay that the fleet does not have. | Fixed in the simulator |
 | 701737 | The simulator panics. | A refused write had left a join block, whose first operation the fault "both copies" read. | Fixed in the simulator |
 | 701033, 701817, 702209, 702305, 702969, 703308, 703392, 704370, 705325, 705461, 703336, 705651 | A superseded version is a conflict. | [A cloned author distrusts the floor](#a-cloned-author-revives-an-overwritten-edit). | Open, **wrong answer** |
-| 700875 | A restored tablet stays `recovering`. | The fleet has a head of format 1, which the tablet's hole drops. Only a node with a hole joins such a head, and only one that has it. Any write should end the stall. | Open, stall |
+| 707187, 707195, 707272, 707298, 707604, 707835, 707934, 708050, 708133, 708280, 708366, 708426, 708609, 709087, 709690 | The same | Probably the same. They are grouped only by that failure and a fork, and were not run with the fixes. | Open, **wrong answer** |
+| 700875 | A restored tablet stays `recovering`. | [It awaited a head of format 1 that nobody joined.](bugs/recovery-waits-for-format-1-head.md) | Fixed |
 | 702855 | Two relays differ after 60 s. | After several clones, one conflict is added and removed by verifications that are about 11 s apart, among 10 nodes. The last was still running. Why it was added again is not traced. | Open, stall |
-| 700362 | A wiped tablet serves without the history that a ready tablet has for its recovering relay. | All three relays were replaced too. The tablet had their heads, while one of them had yet to cross the other tablet's hole. It also lacked 4 of its own earlier blocks, which the check of the wipe barrier accepts. The rest of the seed passes. | Open |
-| 703128 | A tablet receives 3 blocks that it has as state, without a fault. | A relay that has just joined claims them. The tablet knows only their head by hash, so it answers that it lacks the others. | Open, limit |
+| 700362 | A wiped tablet serves without the history that a ready tablet has for its recovering relay. | [No mechanism enforces that check.](#a-recovering-relay-answers-before-it-has-caught-up) | Open, stale reads |
+| 703128, 707471, and probably 707123 and 707569 | A tablet receives 3 to 192 blocks that it has as state, without a fault. | A relay that has just joined claims them. The tablet knows only their head by hash, so it answers that it lacks the others. | Open, limit |
 | 701777 | An idle link carries 1,868 B/s. | A full tablet asks about three missing blocks of format 1 every 1.6 s, and each answer names 705 heads. | Open, limit |
 | 701920 | A list has 98 entries on an idle relay, against 64. | From the code: `downloadOwner.gaps` has a sender's reported gaps, which only `wire.MaxMissingCount` limits. | Open, limit |
-| 702745, 704099, 705459, and probably 704861 | A tablet discards under 500 bytes of a download. | After a restart it fetches layer files, and gives up that download as they arrive. In 705459 it had installed those files before the restart, so an installed plan may outlast a crash. Not traced further. | Open, limit |
+| 704099, 705459, and probably 702745, 704861, 706909, 706923, 708445 and 709678 | A tablet discards up to 18 kB of a download. | [An installed plan resumed after a power loss.](bugs/installed-plan-resumes-after-power-loss.md) | Fixed. That adds a disk operation, so the last six may pass only by renumbering. |
+| 708113, 708375, 709567 | A tablet discards under 500 bytes of a download. | Just after a snapshot by key ranges it accepts layers, and ends that plan as the file arrives, probably since it has their cut. The bytes are those of the model. | Open, limit |
+| 709927 | A tablet discards 591 bytes of a download. | It rebuilds its index during that download. | Open, limit |
 | 703465 | A tablet discards 82 bytes of a download. | It was killed, and lost power during its next start. Not traced further. | Open, limit |
 | 703686 | A superseded version is a conflict. | Probably that of 700422, since it follows a snapshot and a carrier supersedes it. Not traced further. | Passes with the fixes above |
-| 703468, 704085 | Upgraded tablets do not converge, or stay `joining`. | Probably that of 700084. Not traced. | Pass with the fixes above |
-| 703534 | Four connections of 50 kB leave no durable progress. | Not traced. The seed has a fork, format 1 and damage. | Open, stall |
+| 703468, 704085, 707856, 709420 | Upgraded tablets do not converge, or stay `joining`. | Probably that of 700084. Not traced. | Pass with the fixes above |
+| 703534 | Four connections of 50 kB leave no durable progress. | A relay keeps the blocks that come with a tablet's state in memory until it installs that state. Each connection adds some, for at most 5 s or 1 MiB. An earlier installation would make the relay's peers take state too. | Open, limit |
+| 709431 | The same | Two relays exchange device records for minutes, while their recoveries await a third. | Open, limit |
+| 706295 | The same, between two relays | Not traced. The seed has format 1 and damage. | Open, limit |
 | 705022 | A tablet discards 24,505 bytes of layers. | It has reported one of their files as damaged. Not traced further. | Open, limit |
 | 704831 | A write lists a version that the winner has superseded. | Not traced. The version's block is miscounted. | Passes with the changes above, perhaps only by renumbering |
-| 702853 | A destroyed write is not reported. | Perhaps that of 673, since it has the same message and a fork. Not traced. | Unknown: a run with the fix did not end in 150 s |
-| 703110 | A relay has not rebuilt its damaged index after 60 s. | Not traced. The seed has no fork. | Open, stall |
-| 703244 | A relay keeps 39 staged blocks and 1 missing one, with the fleet's heads. | Not traced. The seed has a fork, format 1 and a destroyed write. | Open, stall |
+| 703110 | A relay has not rebuilt its damaged index after 60 s. | Its disk of 2 MB has 828 kB free, which is less than the rebuild of a whole log needs. It prunes nothing while its index is damaged. | Open, stall |
+| 703244 | A relay keeps 39 staged blocks and 1 missing one, with the fleet's heads. | The missing block has format 1, and was pruned. Its peers know it only as state, so none can identify it. The relay has every write. | Open, limit |
+| 706315 | The only relay stays `recovering`, and fetches nothing. | It is restored from an image that fills its disk of 2 MB. The tablet counts five later blocks of its writer, so nothing confirms its own blocks, and it may prune none. Why it does not carry them is not traced. | Open, stall |
+| 708956 | While blocks are withheld, a tablet lacks 10 unrelated ones. | They are the carriers of a restored tablet, and only its relay could send them. Why it does not is not traced. | Open, stall |
+| 708440 | A relay lacks 14 blocks after 60 s. | Not traced. The seed has a fork, format 1, damage, a replaced disk and connections of 3 s. | Open, stall |
+| 707349 | A relay has a head with a merged descendant. | It follows a snapshot in a seed with a fork. Not traced further. | Open, limit |
+| 709288 | A tablet reports a loss, although every block is recoverable. | It has rebuilt its store twice, in a seed with a fork and format 1. Not traced further. | Open, limit |
+| 706469 | A purged tombstone returns. | A cloned author carries its unconfirmed delete again after the purge. The key stays deleted. | Open, limit |
 
 ## A cloned author revives an overwritten edit
 
@@ -40,6 +51,14 @@ Seeds 701033, 701817, 702209 and 704370 show that sequence in their traces. The 
 | Ask the peers for a verdict | A pruned peer's witness may be a carrier that its false count has made it drop. The author would then lose the only copy of a true conflict. |
 | Accept only a peer that has the name | It is safe, and helps only beside a node with the history. The author's download would wait for that answer. |
 | Trust the floor for the blocks that a relay has confirmed by hash | It covers only the two seeds whose edit has no carrier. And a confirmed edit may follow the fork, so the author could drop a true conflict, which the guarantees rule out. |
+
+## A recovering relay answers before it has caught up
+
+In seed 700362 all three relays and a tablet lose their disks. The wiped tablet gets the heads of every relay and holder, and serves. One relay is still fetching 93 blocks from a ready tablet, whose hole it crosses only after 6 s.
+The wiped tablet has never shown those blocks, so the [guarantee](../docs/guarantees.md#after-a-wipe-or-a-restore) holds. The simulator asks for more: the history of the ready peers that have dialled a recovering relay at its start.
+[Provisional answers](replaced-disks.md#relays-that-are-restored-together) once enforced that, and the [contact rows](contact-rows.md) replaced them. Since then the check holds only if the relay catches up first.
+
+A relay could set `IsRestoringWrites` in its answers until it has the heads of its ready tablets. That was not built: every wiped device would wait for one slow tablet or full relay, which the guarantee rules out. The check is unchanged.
 
 ## The time of seed 333
 
