@@ -1,6 +1,7 @@
 # Fresh simulator seeds on 4028846b
 
-The seeds 700001 to 710000 ran on 4028846b, one process each. COUNTS Their numbers hold for that commit.
+The seeds 700001 to 710000 ran on 4028846b, one process each. Of the 9,999 that finished, 76 failed. Seed 707005 was still running after 28 minutes.
+Their numbers hold for that commit.
 Two models traced the failures, and widened no exemption. 24 of those seeds pass on that commit with the fixes below.
 
 | Seeds | Failure | Cause | Status |
