@@ -21,6 +21,7 @@ relay = start_relays(1, data_directory=f"{disk.mount_point}/data", flags=["--ret
 tablet = Node("tablet", peers=[relay])
 wait_for_convergence([relay, tablet])
 tablet.call("PUT", "/v1/kv/order/1?wait=relay", VALUE.encode())
+require(poll_until(lambda: relay.get_status()["unreplicated_blocks"] == 0, 60) is not None, "set-up: the tablet has not confirmed the relay's first block")
 wipe_node(tablet)
 require(poll_until(lambda: {path.split("/")[1] for path in list_value_files()} == {"index"}, 60, 1) is not None, "set-up: the relay has not pruned the write")
 stop_node(relay)
