@@ -48,7 +48,7 @@ func recoverFromCopy(path string) (*Credentials, []byte) {
 		return bytes.Contains(joinedLines, base64.StdEncoding.AppendEncode(nil, DecodePEM(saved, blockType)[0]))
 	}
 	isOverwritten := len(data) == len(saved) && (bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data)) && !hasForeignText(data, saved)
-	if fileutil.IsUnreadable(err) && !isNewerThanCopy(path) || isOverwritten || sharesFirstBlock(pemPrivateKey) || sharesFirstBlock(pemCertificate) {
+	if (fileutil.IsUnreadable(err) || isOverwritten) && !isNewerThanCopy(path) || sharesFirstBlock(pemPrivateKey) || sharesFirstBlock(pemCertificate) {
 		return credentials, saved
 	}
 	return nil, nil
@@ -62,7 +62,7 @@ func hasForeignText(data, saved []byte) bool {
 	return slices.ContainsFunc(base64Run.FindAll(data, -1), func(run []byte) bool { return !bytes.Contains(saved, run) })
 }
 
-// isNewerThanCopy reports whether the file at path has been written after its copy. A read error changes no modification time.
+// isNewerThanCopy reports whether the file at path has been written after its copy. Damage changes no modification time.
 func isNewerThanCopy(path string) bool {
 	file, err := os.Stat(path)
 	saved, savedError := os.Stat(path + CopySuffix)

@@ -27,8 +27,11 @@ func TestCredentialsLoadFromTheirCopyOnlyAfterDamage(t *testing.T) {
 		damagedFiles = append(damagedFiles, bytes.Clone(data))
 		damagedFiles[len(damagedFiles)-1][offset] ^= 1 << (offset % 8)
 	}
+	info, err := os.Stat(path)
+	requireNoError(t, err)
 	for index, damaged := range damagedFiles {
 		requireNoError(t, os.WriteFile(path, damaged, 0o600))
+		requireNoError(t, os.Chtimes(path, time.Time{}, info.ModTime())) // Damage keeps that time.
 		loaded, err := LoadCredentials(path)
 		if err != nil {
 			t.Fatalf("with damage %d, LoadCredentials = %v", index, err)
@@ -82,15 +85,17 @@ func TestKnownFaultCredentialsWithoutACopyDoNotSurviveDamage(t *testing.T) {
 	knownfault.ExpectFailure(t, err == nil, "a flipped bit makes a credentials file invalid unless a node has written its copy")
 }
 
-func TestKnownFaultDestroyedEnrolmentIsReplacedByItsPredecessor(t *testing.T) {
+func TestDestroyedEnrolmentIsNotReplacedByItsPredecessor(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "relay.pem")
 	earlier, err := enrollDevice(t, createFleet(t), "relay", RoleRelay).Encode()
 	requireNoError(t, err)
 	requireNoError(t, WriteSecret(path, earlier))
 	_, err = SyncCredentialsCopy(path)
 	requireNoError(t, err)
+	requireNoError(t, os.Chtimes(path+CopySuffix, time.Time{}, time.Now().Add(-time.Hour)))
 	// A power loss has kept the size of the new enrolment, and none of its content.
 	requireNoError(t, WriteSecret(path, make([]byte, len(earlier))))
-	_, err = LoadCredentials(path)
-	knownfault.ExpectFailure(t, err != nil, "the copy of the earlier enrolment is loaded in place of a new one that is destroyed")
+	if _, err := LoadCredentials(path); err == nil {
+		t.Error("the copy of the earlier enrolment is loaded in place of a new one that is destroyed")
+	}
 }

@@ -6,13 +6,13 @@
 
 **Cause.** Any file of the copy's size with a binary byte counted as damage to the same enrolment, as did any read error. A new enrolment under the same name has that size.
 
-**Fix.** Such a file must have no base64 text that the copy lacks. An unreadable one must not be newer than the copy.
+**Fix.** Such a file must have no base64 text that the copy lacks. Neither it nor an unreadable one may be newer than the copy.
 
 **Other places.** A file that still has the copy's key or certificate is of the same enrolment.
 
-**What remains.** A new enrolment of which only the size is left, as after a power loss on some file systems, looks like a destroyed old one.
-Its modification time could tell them apart, but the tests of the repair destroy the file by a write, and would have to change.
+**The first fix was incomplete.** A new enrolment of which only the size is left, as after a power loss on some file systems, has the content of a destroyed old one.
+Only its modification time differs. The tests of the repair destroyed the file by a write, which changed that time as no damage does, so they now restore it.
 
-**Cost.** A file that another file's base64 text has overwritten, or that is unreadable and was touched after its copy, is not repaired.
+**Cost.** A file that another file's base64 text has overwritten, or that is destroyed and was touched after its copy, is not repaired. The check relies on a clock that has not gone back since the copy, and on an installation that preserves no earlier time.
 
-**Tests.** `damaged_enrolment_revives_old_ca`, `TestUnreadableCredentialsLoadOnlyFromALaterCopy`. `TestKnownFaultDestroyedEnrolmentIsReplacedByItsPredecessor` is expected to fail.
+**Tests.** `damaged_enrolment_revives_old_ca`, `TestUnreadableCredentialsLoadOnlyFromALaterCopy`, `TestDestroyedEnrolmentIsNotReplacedByItsPredecessor`.
