@@ -199,8 +199,9 @@ func TestLostVersionsOfAPeerAreRecordedOrRefused(t *testing.T) {
 	}
 }
 
-func TestKeyOfALostVersionIsNotPurged(t *testing.T) {
-	t.Parallel()
+// findPurgesAfterALoss deletes a key that has a lost version and another, and reports which of them a relay would purge.
+func findPurgesAfterALoss(t *testing.T) (isLostPurged, isOtherPurged bool) {
+	t.Helper()
 	s := newEditFixture(t, vfs.NewMem())
 	deletions := []Operation{{Key: []byte("lost"), Deleted: true}, {Key: []byte("other"), Deleted: true}}
 	requireNoError(t, s.Write(&Write{Author: "relay", Now: testTime, Operations: deletions}))
@@ -209,7 +210,19 @@ func TestKeyOfALostVersionIsNotPurged(t *testing.T) {
 	isPurged := func(key string) bool {
 		return slices.ContainsFunc(purges, func(purge Operation) bool { return string(purge.Key) == key })
 	}
-	if requireNoError(t, err); isPurged("lost") || !isPurged("other") {
-		t.Errorf("FindPurges has the lost key: %t, and the other: %t, expected only the second", isPurged("lost"), isPurged("other"))
+	requireNoError(t, err)
+	return isPurged("lost"), isPurged("other")
+}
+
+func TestKeyOfALostVersionIsNotPurged(t *testing.T) {
+	t.Parallel()
+	if isLostPurged, isOtherPurged := findPurgesAfterALoss(t); isLostPurged || !isOtherPurged {
+		t.Errorf("FindPurges has the lost key: %t, and the other: %t, expected only the second", isLostPurged, isOtherPurged)
 	}
+}
+
+func TestKnownFaultOnceLostKeyKeepsItsTombstone(t *testing.T) {
+	t.Parallel()
+	isLostPurged, _ := findPurgesAfterALoss(t)
+	knownfault.ExpectFailure(t, isLostPurged, "a key whose value was once given up is never purged")
 }
