@@ -56,6 +56,8 @@ type builder struct {
 	layers    map[files.Ref]*openLayer
 	models    map[files.Ref]*valuemodel.Model
 	lastJobAt time.Time
+	// oversizedEnds has, for the first input of each merge that has exceeded a limit of the format, the number of that merge's last cut.
+	oversizedEnds map[files.Ref]uint64
 
 	// lastView is the state of the last cut that this run has taken, which has lastCutID.
 	lastView  *store.View
@@ -95,13 +97,29 @@ func (b *builder) hasChangedSince(newest *Cut, view *store.View) bool {
 	return view.BlockCount > newest.BlockCount
 }
 
+// isOversized reports whether the merge from first to last includes one that has exceeded a limit of the format.
+func (b *builder) isOversized(first, last *Layer) bool {
+	end, found := b.oversizedEnds[first.File]
+	return found && last.To.Number >= end
+}
+
+// skipOversizedMerge ends the last job, a merge that has exceeded a limit of the format. Its inputs stay separate, and all other jobs go on.
+func (b *builder) skipOversizedMerge(catalog *Catalog) {
+	j, retained := b.jobs[len(b.jobs)-1], catalog.listLayers()
+	maps.DeleteFunc(b.oversizedEnds, func(ref files.Ref, _ uint64) bool {
+		return !slices.ContainsFunc(retained, func(layer *Layer) bool { return layer.File == ref })
+	})
+	b.oversizedEnds[j.stack[j.fromHeight].ref] = j.header.ToCut.Number
+	b.endJobs(len(b.jobs) - 1)
+}
+
 // findMerge returns the smallest merge that is due, as a chain from the empty state and the height at which the inputs start.
 func (b *builder) findMerge(catalog *Catalog, now time.Time) (chain []*Layer, fromHeight int, byteCount int64) {
 	// A cut disappears once both its neighbours have a higher level, which gives the aligned layers of 2, 4, 8... cuts.
 	spine := catalog.spine.ListChain()
 	for i := 1; i+1 < len(spine); i++ {
 		first, second := spine[i], spine[i+1]
-		isDue := first.To.getLevel() < min(first.From.getLevel(), second.To.getLevel())
+		isDue := first.To.getLevel() < min(first.From.getLevel(), second.To.getLevel()) && !b.isOversized(first, second)
 		if size := first.File.Size + second.File.Size; isDue && (chain == nil || size < byteCount) {
 			chain, fromHeight, byteCount = spine[:i+2], i, size
 		}
@@ -111,7 +129,7 @@ func (b *builder) findMerge(catalog *Catalog, now time.Time) (chain []*Layer, fr
 	}
 	all, bottom := catalog.FromEmpty.ListChain(), catalog.FromEmpty
 	for i, layer := range all[1:] {
-		if layer.File.Size >= bottom.File.Size/rebuildDivisor || b.isOlderThan(&bottom.To, now, 2) {
+		if (layer.File.Size >= bottom.File.Size/rebuildDivisor || b.isOlderThan(&bottom.To, now, 2)) && !b.isOversized(bottom, layer) {
 			chain = all[:i+2]
 		}
 	}
@@ -248,7 +266,7 @@ func (b *builder) runJob(now time.Time) (_ *Layer, err error) {
 		b.lastView, b.lastCutID = j.view, j.header.ToCut.ID
 		b.measuredCutID, b.measuredBytes = b.lastCutID, j.view.MergedBytes
 	}
-	layer := describeLayer(ref, &j.header)
+	layer := describeLayer(ref, &j.header, j.writer.GetWriterCount())
 	b.endJobs(len(b.jobs) - 1)
 	return &layer, nil
 }

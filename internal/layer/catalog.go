@@ -44,15 +44,17 @@ type Layer struct {
 	From, To    Cut
 	// Collected is that of the header.
 	Collected []block.Dot
+	// WriterCount is the number of writers that a version refers to. A reader holds a table of them.
+	WriterCount int
 	// Next starts at To, unless that is the newest cut.
 	Next *Layer
 	// ChainBytes is the size of this file and of the following ones.
 	ChainBytes int64
 }
 
-func describeLayer(ref files.Ref, header *layerfile.Header) Layer {
+func describeLayer(ref files.Ref, header *layerfile.Header, writerCount int) Layer {
 	return Layer{
-		File: ref, Model: files.Ref(header.Model), Collected: header.Collected,
+		File: ref, Model: files.Ref(header.Model), Collected: header.Collected, WriterCount: writerCount,
 		From: Cut{header.FromCut, header.FromBlockCount, header.From}, To: Cut{header.ToCut, header.BlockCount, block.ListRefs(header.Heads)},
 	}
 }

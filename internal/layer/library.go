@@ -117,7 +117,7 @@ func Open(config Config) *Library {
 	l.files, _ = files.OpenStore(config.FS, config.Directory, func(byteCount int64) error { return config.Store.AdmitFileBytes(byteCount, store.SpaceLow) })
 	l.builder = builder{
 		config: &l.config, files: l.files, initialBytes: -1,
-		layers: make(map[files.Ref]*openLayer), models: make(map[files.Ref]*valuemodel.Model),
+		layers: make(map[files.Ref]*openLayer), models: make(map[files.Ref]*valuemodel.Model), oversizedEnds: make(map[files.Ref]uint64),
 	}
 	if l.catalog.Store(new(Catalog)); config.Exchange != nil {
 		config.Exchange.Serve(l.files)
@@ -219,7 +219,11 @@ func (l *Library) build(ctx context.Context, now time.Time, mustCut bool) (more 
 		if model := files.Ref(b.jobs[len(b.jobs)-1].header.Model); !l.isComplete(model) {
 			l.stored[model] = &storedFile{isComplete: true}
 		}
-		layer, err = b.runJob(now)
+		if layer, err = b.runJob(now); errors.Is(err, block.ErrTooLarge) && b.jobs[len(b.jobs)-1].view == nil {
+			l.config.Logger.Debug("skipping a merge of layers", "error", err)
+			b.skipOversizedMerge(catalog)
+			return true, nil
+		}
 	}
 	if err != nil {
 		b.stop()

@@ -85,9 +85,10 @@ func (l *Library) loadDirectory() error {
 func (l *Library) addFile(ref files.Ref) error {
 	entry := &storedFile{isComplete: true}
 	var header *layerfile.Header
+	var writerCount int
 	stored, err := l.files.Open(ref)
 	if err == nil {
-		header, err = layerfile.ReadHeader(stored, ref.Size)
+		header, writerCount, err = layerfile.ReadHeaderAndWriterCount(stored, ref.Size)
 		_ = stored.Close() // It was only read.
 	}
 	if errors.As(classifyError(ref, err), new(*damageError)) {
@@ -95,7 +96,7 @@ func (l *Library) addFile(ref files.Ref) error {
 			return l.removeFile(ref)
 		}
 	} else if err == nil {
-		if layer := describeLayer(ref, header); layer.From.IsEmpty() || layer.From.Number < layer.To.Number {
+		if layer := describeLayer(ref, header, writerCount); layer.From.IsEmpty() || layer.From.Number < layer.To.Number {
 			entry.layer = &layer
 		}
 	}

@@ -43,3 +43,29 @@ func TestRepeatedContextIsNotCopied(t *testing.T) {
 		t.Errorf("%d bytes were allocated with the errors %v and %v, expected under %d", allocatedBytes, overlayError, openError, contextBytes)
 	}
 }
+
+func TestFileWithoutDotsHasAllOtherFields(t *testing.T) {
+	for seed := range uint64(10) {
+		_, _, encoded := generateLayer(t, seed, 300, 100)
+		file, err := OpenWithoutContext(bytes.NewReader(encoded), int64(len(encoded)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, writerCount, err := ReadHeaderAndWriterCount(file.input, file.size); err != nil || writerCount != len(file.writers) {
+			t.Fatalf("seed %d: the header counts %d writers with the error %v, expected %d", seed, writerCount, err, len(file.writers))
+		}
+		for full, compact := file.NewCursor(), file.WithoutDots().NewCursor(); ; {
+			expected, fullError := full.Next()
+			actual, compactError := compact.Next()
+			if fullError != nil || compactError != nil {
+				t.Fatal(fullError, compactError)
+			} else if expected == nil {
+				break
+			}
+			for i := range expected.Versions {
+				expected.Versions[i].Dot = block.Dot{}
+			}
+			checkKey(t, *actual, *expected)
+		}
+	}
+}

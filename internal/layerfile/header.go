@@ -27,6 +27,9 @@ type tableEntry struct {
 	authorIndex uint32
 }
 
+// writerFields are the part of a tableEntry that the read of a value needs.
+type writerFields struct{ check, authorIndex uint32 }
+
 // File is an open layer. It is safe for concurrent use if its input is.
 type File struct {
 	// Header must not be modified. Only Open reads its Context.
@@ -41,7 +44,10 @@ type File struct {
 	codes    [columnCount]decodingTable
 	authors  [][]byte
 	// writers are those that a version refers to.
-	writers []tableEntry
+	writers     []writerFields
+	writerCount int
+	// lastDots has the writer and the count of each of writers, or is nil if the versions need no Dot.
+	lastDots []block.Dot
 }
 
 // Open reads the header of a layer of size bytes.
@@ -95,11 +101,17 @@ func compareWriters(a, b ContextEntry) int { return cmp.Compare(a.Writer, b.Writ
 
 // ReadHeader is Open for only the Header, without its Context. It skips the tables, which take most of the time.
 func ReadHeader(input io.ReaderAt, size int64) (*Header, error) {
+	header, _, err := ReadHeaderAndWriterCount(input, size)
+	return header, err
+}
+
+// ReadHeaderAndWriterCount also returns the number of writers that a version refers to.
+func ReadHeaderAndWriterCount(input io.ReaderAt, size int64) (*Header, int, error) {
 	f, err := open(input, size, nil)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return &f.Header, nil
+	return &f.Header, f.writerCount, nil
 }
 
 // contextVisitor takes the entries of a context in any order. maxRemainingCount includes entry.
@@ -117,9 +129,8 @@ func open(input io.ReaderAt, size int64, visit contextVisitor) (*File, error) {
 		return nil, fmt.Errorf("%w: the file is not a layer of format %d", ErrDamaged, Format)
 	}
 	f.readFields(reader)
-	if f.KeyCount, f.baseTime = reader.Uint(), reader.Uint(); visit != nil {
-		f.readTables(reader, visit)
-	}
+	f.KeyCount, f.baseTime = reader.Uint(), reader.Uint()
+	f.readTables(reader, visit)
 	if reader.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, reader.Err())
 	}
@@ -130,6 +141,13 @@ func open(input io.ReaderAt, size int64, visit contextVisitor) (*File, error) {
 func (f *File) WithInput(input io.ReaderAt) *File {
 	copied := *f
 	copied.input = input
+	return &copied
+}
+
+// WithoutDots returns f for readers that need no Version.Dot, and get a zero one. Its table takes 8 bytes for each writer instead of 24.
+func (f *File) WithoutDots() *File {
+	copied := *f
+	copied.lastDots = nil
 	return &copied
 }
 
@@ -192,17 +210,23 @@ func (h *Header) readFields(reader *codec.Reader) {
 	}
 }
 
-// readTables reads the codes, and reverses Writer.listTableFields.
+// readTables reads the codes, and reverses Writer.listTableFields. It sets only writerCount if visit is nil.
 func (f *File) readTables(header *codec.Reader, visit contextVisitor) {
 	for i := range f.codes {
-		f.codes[i].setCode(readCode(header))
+		if code := readCode(header); visit != nil {
+			f.codes[i].setCode(code)
+		}
 	}
 	authorCount, usedCount := header.Count(maxAuthorCount), header.Count(MaxWriterCount)
 	unusedCount := header.Count(MaxWriterCount - usedCount)
+	if f.writerCount = usedCount; visit == nil {
+		return
+	}
 	r := fieldReader{bitReader{data: header.Rest()}, &f.codes}
 	// The size limits the capacities, since the counts may be false. An entry of the context takes over 4 bytes.
 	sizeLimit := len(r.data) / 4
-	f.authors, f.writers = make([][]byte, 0, min(authorCount, sizeLimit)), make([]tableEntry, 0, min(usedCount, sizeLimit))
+	f.authors, f.writers = make([][]byte, 0, min(authorCount, sizeLimit)), make([]writerFields, 0, min(usedCount, sizeLimit))
+	f.lastDots = make([]block.Dot, 0, cap(f.writers))
 	var texts, author []byte
 	for ; len(f.authors) < authorCount && !r.isInvalid; r.isInvalid = r.isInvalid || len(texts) > maxAuthorListBytes {
 		start := len(texts)
@@ -221,8 +245,8 @@ func (f *File) readTables(header *codec.Reader, visit contextVisitor) {
 			visit(entry.ContextEntry, min(usedCount+unusedCount-i, sizeLimit))
 		}
 		if i < usedCount {
-			entry.authorIndex = uint32(r.readCount(columnAuthorIndex, authorCount-1))
-			f.writers = append(f.writers, entry)
+			f.writers = append(f.writers, writerFields{entry.Check, uint32(r.readCount(columnAuthorIndex, authorCount-1))})
+			f.lastDots = append(f.lastDots, block.Dot{Writer: entry.Writer, Sequence: entry.Count})
 		}
 	}
 	if len(r.finishBits()) > 0 || r.isInvalid {

@@ -17,10 +17,12 @@ import (
 // Format is the version of the encoding.
 const Format = 1
 
+// MaxWriterCount limits the writers of the context and of the versions together. A tablet holds the tables of all layers of a plan
+// and their joined context, so it also limits each of those two. Only sequential tests change it.
+var MaxWriterCount = 1 << 20
+
 // Limits of one layer. They bound the memory of a reader.
 const (
-	// MaxWriterCount limits the writers of the context and of the versions together.
-	MaxWriterCount = 1 << 20
 	// MaxKeyVersions limits Key.Versions and Key.Replaced.
 	MaxKeyVersions = 1 << 17
 	// MaxRecordBytes limits Version.Record.

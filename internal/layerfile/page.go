@@ -179,8 +179,12 @@ func (p *page) decodeVersion(f *File, index int, v *Version) error {
 	v.RecordBytes, v.Location = int(entry.record.end-entry.record.start), makeLocation(p.offset, index)
 	if entry.hasWriter {
 		writer := &f.writers[entry.writerIndex]
-		if v.Dot = (block.Dot{Writer: writer.Writer, Sequence: decodeDifference(entry.sequenceDifference, writer.Count)}); entry.isLastBlock {
-			v.Version.HashPrefix |= uint64(writer.Check) << 32
+		if f.lastDots != nil {
+			v.Dot = f.lastDots[entry.writerIndex]
+			v.Dot.Sequence = decodeDifference(entry.sequenceDifference, v.Dot.Sequence)
+		}
+		if entry.isLastBlock {
+			v.Version.HashPrefix |= uint64(writer.check) << 32
 		}
 		if entry.hasAuthor && entry.hasOwnAuthor {
 			v.Author = f.authors[entry.authorIndex]

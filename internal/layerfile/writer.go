@@ -48,6 +48,8 @@ type Writer struct {
 	authors       map[string]int
 	authorUses    []uint64
 	authorBytes   int
+	// usedWriterCount counts the writers that a version refers to.
+	usedWriterCount int
 
 	keyCount, baseTime uint64
 	lastKey, buffer    []byte
@@ -229,7 +231,9 @@ func (w *Writer) addBlockFields(current pageBlock, isKept bool) (flags uint64) {
 		w.writers = append(w.writers, usedWriter{tableEntry: tableEntry{ContextEntry: ContextEntry{Writer: current.dot.Writer, Count: current.dot.Sequence}}})
 	}
 	writer := &w.writers[index]
-	writer.useCount++
+	if writer.useCount++; writer.useCount == 1 {
+		w.usedWriterCount++
+	}
 	w.fields.add(columnTime, encodeDifference(current.version.Time, w.lastTime))
 	w.fields.add(columnWriterIndex, uint64(index))
 	if current.dot.Sequence == writer.Count && MakeCheck(current.version) == writer.Check {
@@ -287,7 +291,7 @@ func (w *Writer) spoolPage() error {
 type finalIndexes struct{ writers, authors []uint64 }
 
 // listTableFields sorts the tables, returns their fields, and completes the frequencies. The writers of versions come first.
-func (w *Writer) listTableFields() (fields fieldList, indexes finalIndexes, usedCount int) {
+func (w *Writer) listTableFields() (fields fieldList, indexes finalIndexes) {
 	indexes = finalIndexes{make([]uint64, len(w.writers)), make([]uint64, len(w.authors))}
 	var previous []byte
 	for i, author := range slices.Sorted(maps.Keys(w.authors)) {
@@ -311,14 +315,16 @@ func (w *Writer) listTableFields() (fields fieldList, indexes finalIndexes, used
 		if previousWriter, indexes.writers[w.writerIndexes[writer.Writer]] = writer.Writer, uint64(i); writer.useCount > 0 {
 			fields.add(columnAuthorIndex, indexes.authors[writer.authorIndex])
 			w.frequencies.add(field{columnWriterIndex, uint64(i)}, writer.useCount)
-			usedCount++
 		}
 	}
 	for _, f := range fields {
 		w.frequencies.add(f, 1)
 	}
-	return fields, indexes, usedCount
+	return fields, indexes
 }
+
+// GetWriterCount returns the number of writers that a version refers to.
+func (w *Writer) GetWriterCount() int { return w.usedWriterCount }
 
 // Finish writes the layer to output.
 func (w *Writer) Finish(output io.Writer) error {
@@ -328,14 +334,14 @@ func (w *Writer) Finish(output io.Writer) error {
 	if err := cmp.Or(w.spoolPage(), w.spoolBuffer.Flush()); err != nil {
 		return err
 	}
-	tableFields, indexes, usedCount := w.listTableFields()
+	tableFields, indexes := w.listTableFields()
 	header := codec.AppendUints(w.header.append(codec.AppendUints([]byte(magic), Format)), w.keyCount, w.baseTime)
 	var encoder fieldWriter
 	for i, frequencies := range w.frequencies {
 		code := buildCode(frequencies)
 		header, encoder.codewords[i] = code.append(header), code.listCodewords()
 	}
-	header = codec.AppendUints(header, uint64(len(w.authors)), uint64(usedCount), uint64(len(w.writers)-usedCount))
+	header = codec.AppendUints(header, uint64(len(w.authors)), uint64(w.usedWriterCount), uint64(len(w.writers)-w.usedWriterCount))
 	for _, f := range tableFields {
 		encoder.writeField(f)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/layer"
+	"github.com/norvane/dagkv/internal/layerfile"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -98,9 +99,13 @@ func (b Backlog) consider(best *candidate, first *layer.Layer, request *wire.Fet
 	var c candidate
 	chain := first.ListChain()
 	chain = chain[:min(len(chain), wire.MaxOfferedLayers)]
+	writerCount := 0
 	for _, l := range chain {
 		size := l.File.GetStoredSize()
 		c.plan, c.fileBytes, c.largestBytes = append(c.plan, Layer{l.File, l.Model}), c.fileBytes+size, max(c.largestBytes, size)
+		if writerCount += l.WriterCount; writerCount > layerfile.MaxWriterCount {
+			return
+		}
 	}
 	for _, model := range c.plan.listModels() {
 		if !slices.Contains(request.Models, block.ID(model.ID[:])) {

@@ -198,6 +198,9 @@ func (t *transfer) startInstallation() error {
 		if context, err = layerfile.OverlayContext(context, t.layers[i], layer.File.Size); err != nil {
 			return err
 		}
+		if len(context) > layerfile.MaxWriterCount {
+			return fmt.Errorf("%w: their context has at least %d writers, limit %d", errInapplicable, len(context), layerfile.MaxWriterCount)
+		}
 	}
 	end := destination.View().End
 	snapshot, isProven, err := describeSnapshot(destination, t.headers, context, t.client.absentTips)
