@@ -69,6 +69,16 @@ Six more runs on shared cores gave 1.24 to 1.81 with 456 to 739 cuts, and just o
 But tablets got 1.005 copies in a fleet without faults, which must deliver each block once. With it, the starving case passed five of six runs on four cores.
 The sixth ended before its measurement, since the office lacked writes after 90 s. In a traced run with that result the case's own writes had queued behind starved tablets.
 
+## Why the office lacks writes after 90 s
+
+That step of `late_branch_starves_live_tablets` waits until the office has the late writes **and** all but 250 of the writes that the load has issued. Three traced runs, on four cores of a machine with a load of 150 to 210, separated the two.
+The relay had all late writes 30 to 45 s after the return. But the load's 24 threads fell 3,900 to 7,800 writes behind, and nine tenths of their time went to writes at the office, not at tablets.
+Those took 0.03 s before the return and up to 1 s after it, while a probe's fsync on the shared disk took 4 to 700 ms. In 31 of 34 stack dumps the office's batch waited for an fsync:
+14 for that of the log, 13 for that of the journal, and 4 for the background's. None waited for a lock of a catch-up. In one run the queue still grew after the sampled tablets were current.
+
+**Not kept:** the fsync of the next batch's log during that of the journal. It cannot overlap, since a commit first syncs the journal and reserves space in it, under the mutex that the fsync holds.
+That needs another locking of the journal. **Not explained:** a returning writer's upload made no progress for 10 s and more.
+
 ## What stands in the way
 
 - **A block is encoded three or four times**, not once: in a stored segment, in packs of 256 and of 64, and at the ends of pushes. That no longer grows with the tablets.

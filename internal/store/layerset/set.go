@@ -47,6 +47,7 @@ func (f *file) getLayer() (*layerfile.File, error) {
 	}
 	layer, err := layerfile.OpenWithoutContext(f.handle, f.ByteCount)
 	if err == nil {
+		layer = layer.WithoutDots()
 		f.layer.Store(layer)
 	}
 	return layer, err
@@ -238,7 +239,7 @@ func (s *Set) Adopt(merger *Merger, run *index.Run, commit func() error) error {
 		}
 		f := s.openFile(source.FileInfo, models[source.ModelID])
 		if f.openError == nil {
-			f.layer.Store(source.layer.Load().WithInput(f.handle))
+			f.layer.Store(source.layer.Load().WithInput(f.handle).WithoutDots())
 		}
 		next.lastNumber, next.files, files, err = f.Number, append(next.files, f.FileInfo), append(files, f), errors.Join(err, f.openError)
 	}
