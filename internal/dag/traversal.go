@@ -89,6 +89,7 @@ func (t *Traversal) ListCoveredAhead() *roaring64.Bitmap {
 	positions.RemoveRange(0, t.position)
 	view := t.log.View()
 	for _, hole := range view.Holes {
+		positions.RemoveRange(hole.First, hole.End) // A hole may end within a pack, whose earlier blocks the search marks too.
 		if filled := view.Fills.FindFill(hole).Positions; hole.End <= t.position {
 			positions.RemoveRange(filled.First, filled.End)
 		}

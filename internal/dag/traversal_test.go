@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // listHistory returns the indexes of the stored blocks that heads do not cover, in the order of a Traversal.
@@ -161,5 +162,31 @@ func TestHistoryIsIncompleteWithoutALateParent(t *testing.T) {
 	history, expected := s.listHistory(t, g), []int{genesis, first, counted, parent, forked, child}
 	if !slices.Equal(history, expected) || s.View().CountUnstored() != 0 {
 		t.Errorf("the history is %v with %d unstored blocks, expected %v and 0", history, s.View().CountUnstored(), expected)
+	}
+}
+
+// The change feed reads each of these positions.
+func TestCoveredAheadOmitsPrunedBlocksOfAStoredPack(t *testing.T) {
+	const genesis, other, first, pruned, stored = 0, 1, 2, 3, 4
+	g := &graph{}
+	g.add(t)
+	g.addWithDot(t, block.Dot{Writer: 8, Sequence: 1}, genesis)
+	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 1}, genesis)
+	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 2}, first)
+	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 3}, pruned)
+	s := openServer(t, rand.New(rand.NewPCG(1, 1)), g, g.findAncestors(genesis))
+	_, err := s.Ingest(g.buildPack(t, other, first, pruned, stored), nil, time.Time{})
+	requireNoError(t, errors.Join(err, s.Sync()))
+	prefix := store.Prefix{End: stored}
+	for _, index := range []int{other, pruned} {
+		prefix.Heads = append(prefix.Heads, store.Head{Link: g.listLinks([]int{index})[0], Position: uint64(index)})
+	}
+	for more := true; more; requireNoError(t, err) {
+		more, err = s.Prune(prefix)
+	}
+	traversal, err := dag.NewTraversal(s.Store, block.ListRefs(g.listLinks([]int{stored})))
+	requireNoError(t, err)
+	if positions := traversal.ListCoveredAhead().ToArray(); !slices.Equal(positions, []uint64{stored}) {
+		t.Errorf("ListCoveredAhead = %v, expected only the stored position %d", positions, stored)
 	}
 }
