@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -18,16 +19,33 @@ const CopySuffix = ".copy.pem"
 // SyncCredentialsCopy makes the copy of the credentials file at path equal to it, or repairs that file from the copy, which it reports.
 func SyncCredentialsCopy(path string) (isRepaired bool, err error) {
 	if _, err := readCredentials(path); err != nil {
-		if _, data := recoverFromCopy(path); data != nil {
-			return true, WriteSecret(path, data)
+		_, data := recoverFromCopy(path)
+		if data == nil {
+			return false, err
 		}
-		return false, err
+		if err := WriteSecret(path, data); err != nil {
+			return true, err
+		}
+		isRepaired = true
+	}
+	return isRepaired, updateCopy(path)
+}
+
+// updateCopy gives the copy the content of the file at path, and then its modification time.
+func updateCopy(path string) error {
+	// Stat precedes the read, so that the content of a replaced file never gets the time of its successor.
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
 	}
 	data, err := readBoundedFile(path)
-	if saved, _ := readBoundedFile(path + CopySuffix); err != nil || bytes.Equal(saved, data) {
-		return false, err
+	if saved, _ := readBoundedFile(path + CopySuffix); err == nil && !bytes.Equal(saved, data) {
+		err = WriteSecret(path+CopySuffix, data)
 	}
-	return false, WriteSecret(path+CopySuffix, data)
+	if err != nil || hasTimeOfCopy(path) {
+		return err
+	}
+	return os.Chtimes(path+CopySuffix, time.Time{}, info.ModTime())
 }
 
 // recoverFromCopy returns the copy of the invalid credentials file at path, and its content. It returns nil
@@ -48,7 +66,7 @@ func recoverFromCopy(path string) (*Credentials, []byte) {
 		return bytes.Contains(joinedLines, base64.StdEncoding.AppendEncode(nil, DecodePEM(saved, blockType)[0]))
 	}
 	isOverwritten := len(data) == len(saved) && (bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data)) && !hasForeignText(data, saved)
-	if (fileutil.IsUnreadable(err) || isOverwritten) && !isNewerThanCopy(path) || sharesFirstBlock(pemPrivateKey) || sharesFirstBlock(pemCertificate) {
+	if (fileutil.IsUnreadable(err) || isOverwritten) && hasTimeOfCopy(path) || sharesFirstBlock(pemPrivateKey) || sharesFirstBlock(pemCertificate) {
 		return credentials, saved
 	}
 	return nil, nil
@@ -62,9 +80,9 @@ func hasForeignText(data, saved []byte) bool {
 	return slices.ContainsFunc(base64Run.FindAll(data, -1), func(run []byte) bool { return !bytes.Contains(saved, run) })
 }
 
-// isNewerThanCopy reports whether the file at path has been written after its copy. Damage changes no modification time.
-func isNewerThanCopy(path string) bool {
+// hasTimeOfCopy reports whether the file at path has the modification time of its copy. Damage keeps that time, and a replacement has an earlier or a later one.
+func hasTimeOfCopy(path string) bool {
 	file, err := os.Stat(path)
 	saved, savedError := os.Stat(path + CopySuffix)
-	return err == nil && savedError == nil && file.ModTime().After(saved.ModTime())
+	return err == nil && savedError == nil && file.ModTime().Equal(saved.ModTime())
 }

@@ -60,7 +60,7 @@ func TestCredentialsLoadFromTheirCopyOnlyAfterDamage(t *testing.T) {
 	}
 }
 
-func TestUnreadableCredentialsLoadOnlyFromALaterCopy(t *testing.T) {
+func TestUnreadableCredentialsLoadOnlyFromACopyWithTheirTime(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the read error comes from /proc/self/mem")
 	}
@@ -69,9 +69,14 @@ func TestUnreadableCredentialsLoadOnlyFromALaterCopy(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, WriteSecret(path+CopySuffix, data))
 	requireNoError(t, os.Symlink("/proc/self/mem", path))
-	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
-		requireNoError(t, os.Chtimes(path+CopySuffix, time.Time{}, time.Now().Add(offset)))
-		if _, err := LoadCredentials(path); (err == nil) != (offset > 0) {
+	file, err := os.Open(path) // The time of an inode of /proc is constant while it is open.
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, file.Close()) })
+	info, err := file.Stat()
+	requireNoError(t, err)
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
+		requireNoError(t, os.Chtimes(path+CopySuffix, time.Time{}, info.ModTime().Add(offset)))
+		if _, err := LoadCredentials(path); (err == nil) != (offset == 0) {
 			t.Errorf("with a copy that is newer by %s, LoadCredentials = %v", offset, err)
 		}
 	}
