@@ -33,8 +33,14 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 	entry, err := s.FindContextEntry(span.Writer)
 	compared, _, compareError := s.compareRun(run)
 	// CarryJournal has the runs that are not merged, and reports their destroyed blocks.
-	if span.Last, err = run.Last.Dot.Sequence, errors.Join(err, compareError); entry.Count < span.Last || compared.hasDestroyedBlock() || err != nil {
+	if span.Last, err = run.Last.Dot.Sequence, errors.Join(err, compareError); entry.Count < span.Last || compared.destroyed == run.Last || err != nil {
 		return err
+	}
+	// The blocks above a destroyed one do not wait for CarryJournal, since a floor may pass their counted versions meanwhile.
+	if compared.hasDestroyedBlock() {
+		if err := s.recordLoss(Loss{LostCount: 1}); err != nil {
+			return err
+		}
 	}
 	var byteCount int64
 	if err = s.refillJournal(SpaceCritical); err == nil {

@@ -444,6 +444,9 @@ func TestDestroyedEarlierWriteIsReportedBesideTheLongerBranchOfAClone(t *testing
 			}
 			requireNoError(t, s.refillJournal(SpaceCritical))
 			requireNoError(t, s.CarryUnverifiable(journal.Span{Writer: destroyed.Dot.Writer, First: destroyed.Dot.Sequence}))
+			if cloneCount > len(intact) {
+				s.requireVersionCount(string(intact[1].Operations[0].Key), 1)
+			}
 			if requireNoError(t, s.CarryJournal(false)); s.GetLoss().LostCount != 1 {
 				t.Errorf("the loss is %+v, expected 1 block", s.GetLoss())
 			}

@@ -10,6 +10,7 @@ In seed 702853 the destroyed block was not the last. The clone's count covered t
 **Fix.** A block with the last dot of a run is copied only if it has the hash that the journal's record keeps for that dot.
 The link of the next block gives the hash of an earlier one. If no hash proves the count of a run, an unconfirmed gap of its journal counts as destroyed unless that hash is merged.
 A first attempt ended there, and failed in a store with a hole: the later blocks merged above the counted dot. The loss is now recorded before that merge.
+A second attempt left the intact blocks to the end of the catch-up. Seed 702853 then lacked one of the relay's writes, probably since a floor had passed it. They are carried at once, as before, after the loss is recorded.
 
 **Other places.** The copy from a retired store uses the same selection. The journal has a hash only for the last block of each gap, so a report can still be too low.
 
