@@ -128,7 +128,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The review of the tests that had become weaker](weakened-tests.md)
 - [Faults found by use and by reading](review.md)
 - [Changes to checkers and fault tests](test-changes.md), and those for [attachments](test-changes-attachments.md), [backups](test-changes-backups.md), [counts](test-changes-counts.md), [documents](test-changes-documents.md), [feeds](test-changes-feeds.md), [erasure](test-changes-erasure.md), [imports](test-changes-imports.md), [the check before a wipe](test-changes-wipe-check.md),
-  [clones and purges](test-changes-clones-and-purges.md), [purges in the simulator](test-changes-simulator-purges.md), [the stamps of imports](test-changes-import-stamps.md), [uploads and shared packs](test-changes-state-uploads-and-shared-packs.md), [waits](test-changes-waits-and-repeated-deletes.md) and [set-ups](test-changes-set-up-races.md)
+  [clones and purges](test-changes-clones-and-purges.md), [purges in the simulator](test-changes-simulator-purges.md), [the stamps of imports](test-changes-import-stamps.md), [uploads and shared packs](test-changes-state-uploads-and-shared-packs.md), [waits](test-changes-waits-and-repeated-deletes.md), [set-ups](test-changes-set-up-races.md),
+  [inventories](test-changes-backups-and-inventories.md), [credentials](test-changes-credentials-and-lists.md), [layers](test-changes-layers.md), [repeated rows](test-changes-repeated-rows.md), [reused packs](test-changes-shared-packs.md) and [corrections of the simulator](test-changes-simulator-corrections.md)
 - [The limits in the documents](documented-limits.md)
 - [How catch-up is benchmarked](benchmark-method.md)
 - [The baseline](baseline.md)

@@ -15,3 +15,5 @@ These verdicts come from a model reviewer that had not written the changes. "Und
 | 125d62d6 | A scripted seed replaces seeds 435 and 5537. | As strict for their defect: seed 500000000 detects `drop-packs-during-gap` as a violation of I7. |
 
 The reviewer then changed one test itself, for its own fix. `TestUnreadableCredentialsLoadOnlyFromACopyWithTheirTime` refuses a later copy, which its predecessor accepted, and requires the repair for an equal time.
+
+The reviewer's own change, `TestUnreadableCredentialsLoadOnlyFromACopyWithTheirTime`, had a second reader. It refuses all that its predecessor did, and a later copy too.

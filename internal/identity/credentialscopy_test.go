@@ -90,17 +90,30 @@ func TestKnownFaultCredentialsWithoutACopyDoNotSurviveDamage(t *testing.T) {
 	knownfault.ExpectFailure(t, err == nil, "a flipped bit makes a credentials file invalid unless a node has written its copy")
 }
 
-func TestDestroyedEnrolmentIsNotReplacedByItsPredecessor(t *testing.T) {
+// loadDestroyedEnrolment replaces credentials that have a copy with zeros, whose modification time is later by timeOffset.
+func loadDestroyedEnrolment(t *testing.T, timeOffset time.Duration) error {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "relay.pem")
 	earlier, err := enrollDevice(t, createFleet(t), "relay", RoleRelay).Encode()
 	requireNoError(t, err)
 	requireNoError(t, WriteSecret(path, earlier))
 	_, err = SyncCredentialsCopy(path)
 	requireNoError(t, err)
-	requireNoError(t, os.Chtimes(path+CopySuffix, time.Time{}, time.Now().Add(-time.Hour)))
+	info, err := os.Stat(path)
+	requireNoError(t, err)
 	// A power loss has kept the size of the new enrolment, and none of its content.
 	requireNoError(t, WriteSecret(path, make([]byte, len(earlier))))
-	if _, err := LoadCredentials(path); err == nil {
+	requireNoError(t, os.Chtimes(path, time.Time{}, info.ModTime().Add(timeOffset)))
+	_, err = LoadCredentials(path)
+	return err
+}
+
+func TestDestroyedEnrolmentIsNotReplacedByItsPredecessor(t *testing.T) {
+	if loadDestroyedEnrolment(t, time.Hour) == nil {
 		t.Error("the copy of the earlier enrolment is loaded in place of a new one that is destroyed")
 	}
+}
+
+func TestKnownFaultDestroyedEnrolmentWithTheSameTimeIsReplaced(t *testing.T) {
+	knownfault.ExpectFailure(t, loadDestroyedEnrolment(t, 0) != nil, "the copy of the earlier enrolment is loaded in place of a destroyed one with its size and time")
 }
