@@ -1,6 +1,6 @@
 # Fresh simulator seeds on 4028846b
 
-The seeds 700001 to 710000 ran on 4028846b, one process each. Of the 9,999 that finished, 76 failed. Seed 707005 was still running after 28 minutes.
+The seeds 700001 to 710000 ran on 4028846b, one process each. Of those 10,000, 76 failed. The slowest, 707005, passed after 37 minutes on a busy machine.
 Their numbers hold for that commit.
 Two models traced the failures, and widened no exemption. 24 of those seeds pass on that commit with the fixes below.
 
@@ -60,6 +60,10 @@ The wiped tablet has never shown those blocks, so the [guarantee](../docs/guaran
 [Provisional answers](replaced-disks.md#relays-that-are-restored-together) once enforced that, and the [contact rows](contact-rows.md) replaced them. Since then the check holds only if the relay catches up first.
 
 A relay could set `IsRestoringWrites` in its answers until it has the heads of its ready tablets. That was not built: every wiped device would wait for one slow tablet or full relay, which the guarantee rules out. The check is unchanged.
+
+## A defect that no seed detected
+
+On e4255cef none of the 415 seeds of `TestChecksDetectDefects` reported `absence-deletes` as a lost winner. The scripted seed 750000000 now does. The expected message is the same.
 
 ## The time of seed 333
 

@@ -35,7 +35,7 @@ var regressionSeeds = []uint64{258, 3194, 4057, 4206, 100272, 105041}
 
 // scriptedSeeds have a fixed order of events, which a change to the protocol does not renumber. The default run of TestSeeds includes them.
 var scriptedSeeds = []uint64{
-	firstOpenGapSeed, firstLateOriginalSeed,
+	firstOpenGapSeed, firstFalseCountSeed, firstLateOriginalSeed,
 	firstDownloadSeed, firstDownloadSeed + 1, firstDownloadSeed + 2, firstDownloadSeed + 3,
 	firstRecoveringRelaySeed, firstRecoveringRelaySeed + 1, firstRecoveringRelaySeed + 2, firstRecoveringRelaySeed + 3,
 }
