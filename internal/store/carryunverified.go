@@ -30,6 +30,12 @@ func (s *Store) CarryUnverifiable(span journal.Span) error {
 	if !found || run.CarriedEnd > 0 {
 		return nil
 	}
+	// After a rebuild, repeatMerged needs the versions of the journal to be live.
+	if !s.own.areMerged.Load() {
+		if err := s.MergeJournal(); err != nil {
+			return err
+		}
+	}
 	entry, err := s.FindContextEntry(span.Writer)
 	compared, _, compareError := s.compareRun(run)
 	// CarryJournal has the runs that are not merged, and reports their destroyed blocks.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/names"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // carriesEditBesideClone reports whether CarryJournal restores the first of overwriteCount unconfirmed writes in a pruned store.
@@ -41,6 +40,8 @@ func TestJournalEditAboveTheFloorOfACloneIsCarried(t *testing.T) {
 	}
 }
 
-func TestKnownFaultJournalEditBelowTheFloorOfACloneIsDropped(t *testing.T) {
-	knownfault.ExpectFailure(t, carriesEditBesideClone(t, 2*names.KeptCount), "an intact edit of the journal is dropped")
+func TestJournalEditBelowTheFloorOfACloneIsCarried(t *testing.T) {
+	if !carriesEditBesideClone(t, 2*names.KeptCount) {
+		t.Error("the edit of the journal is not live")
+	}
 }

@@ -60,6 +60,11 @@ func (s *Store) lacksWriteOf(p *pack.Pack, index int) (bool, error) {
 		return false, err
 	}
 	content, hash := &p.Blocks[index], &p.Hashes()[index]
+	// A clone's count explains no absent version of this device.
+	isCountRefuted, err := s.isUnmergedUnderClone(p.GetBlockLink(index).Ref())
+	if err != nil {
+		return false, err
+	}
 	var committed committedKeys
 	defer committed.close()
 	for i, operation := range content.Operations {
@@ -68,7 +73,7 @@ func (s *Store) lacksWriteOf(p *pack.Pack, index int) (bool, error) {
 		}
 		outcome, _, err := s.findCarryOutcome(content, hash, i, nil, &committed)
 		isSuperseded := outcome != state.OutcomeAdded
-		if !isSuperseded && err == nil {
+		if !isSuperseded && !isCountRefuted && err == nil {
 			isSuperseded, err = s.isAbsentSuperseded(operation.Key, content.GetVersion(i, hash), content.Dot, &committed)
 		}
 		if !isSuperseded || err != nil {

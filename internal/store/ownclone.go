@@ -110,3 +110,20 @@ func (in *Installation) isOwnCountRefuted(version block.Version, dot block.Dot) 
 	}
 	return in.store.isFalselyPurgeable(version, dot), err
 }
+
+// isUnmergedUnderClone reports whether ref is an unconfirmed block of a journal that is not merged yet, as after a rebuild,
+// and whether that journal shows that the context's count of its writer includes a block of a clone.
+func (s *Store) isUnmergedUnderClone(ref block.Ref) (bool, error) {
+	if isConfirmed, isOwn := s.journal.IsConfirmed(ref.Dot, true); isConfirmed || !isOwn || s.own.areMerged.Load() {
+		return false, nil
+	}
+	run, _ := s.journal.FindRun(ref.Dot.Writer)
+	if stored, err := s.journal.FindRef(run.Base + ref.Dot.Sequence); stored != ref || run.CarriedEnd > 0 || err != nil {
+		return false, err
+	}
+	entry, err := s.FindContextEntry(ref.Dot.Writer)
+	if err != nil {
+		return false, err
+	}
+	return s.includesClone(journal.Count{Last: block.Dot{Writer: ref.Dot.Writer, Sequence: entry.Count}, Check: entry.Check}, run)
+}

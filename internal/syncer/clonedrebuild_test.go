@@ -37,7 +37,9 @@ func TestPurgeRemovesNoUnsentWriteOfARestartedClonedAuthor(t *testing.T) {
 	}
 }
 
-func TestKnownFaultPurgeRemovesAnUnsentWriteOfARebuiltClonedAuthor(t *testing.T) {
+func TestPurgeRemovesNoUnsentWriteOfARebuiltClonedAuthor(t *testing.T) {
 	t.Parallel()
-	expectFailure(t, keepsUnsentWriteOfClonedAuthor(t, (*testNode).restartWithRebuild), "an intact write of the journal is lost without a report")
+	if !keepsUnsentWriteOfClonedAuthor(t, (*testNode).restartWithRebuild) {
+		t.Error("the author or the relay lacks unsent/0")
+	}
 }
