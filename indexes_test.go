@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -414,6 +415,23 @@ func TestEachDatasetHasItsIndexUntilItIsLeft(t *testing.T) {
 }
 
 // Only the verification reads the damaged table, which has the values under key/.
+// damageOpenIndex is flipMiddleByte for the tables of a running node, whose compactions may remove them.
+func damageOpenIndex(t *testing.T, dataDirectory string) {
+	t.Helper()
+	tables, _ := filepath.Glob(filepath.Join(dataDirectory, "index", "[0-9]*.sst"))
+	for _, table := range tables {
+		file, err := os.OpenFile(table, os.O_RDWR, 0)
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		requireNoError(t, err)
+		content, err := io.ReadAll(file)
+		requireNoError(t, err)
+		_, err = file.WriteAt(flipMiddleByte(content), 0)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+}
+
 func TestLiveQueryContinuesAcrossARebuildOfTheStore(t *testing.T) {
 	fleet, workload := newTestFleet(t), jobWorkload{rand.New(rand.NewPCG(1, 44))}
 	fleet.configure = declareJobIndex
@@ -425,11 +443,15 @@ func TestLiveQueryContinuesAcrossARebuildOfTheStore(t *testing.T) {
 	})
 	workload.writeBatches(t, relay, 10)
 	requireNoError(t, relay.Close())
-	fleet.damageIndex("relay", flipMiddleByte)
 	relay = fleet.openReady("relay", identity.RoleRelay)
 	mirror := startLiveMirror(t, relay, dagkv.IndexOptions{})
 	mirror.waitUntilEqual(t, relay)
-	requireFailedVerify(t, relay)
+	// Any read or compaction may find the damage and start the rebuild, so it follows the first result.
+	waitUntil(t, "the damage is found", func() bool {
+		damageOpenIndex(t, fleet.options["relay"].DataDirectory)
+		report, err := relay.Verify(t.Context())
+		return errors.Is(err, dagkv.ErrNotReady) || relay.Status().Counters.IndexRebuilds > 0 || err == nil && len(report.Problems) > 0
+	})
 	waitUntil(t, "the store is rebuilt", func() bool { return relay.Status().Counters.IndexRebuilds == 1 })
 	requireNoError(t, relay.WaitUntilReady(newTestContext(t)))
 	workload.writeBatches(t, relay, 10)

@@ -30,7 +30,7 @@ func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
 	requireNoError(t, errors.Join(tablet.WaitForRelay(newTestContext(t), own.Block), tablet.Close()))
 	superseded, live := putValue(t, relay, "other", "1"), putValue(t, relay, "other", "2")
 	forgotten := putValue(t, relay, "key/00000", "1")
-	overwriteKeys(t, relay, 1, 100, 5000)
+	overwriteKeys(t, relay, 1, 100, 4000) // From 4,096 blocks on the relay builds layers, which have only short names.
 	tablet = fleet.open("tablet", identity.RoleTablet, relay)
 	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete {
 		t.Fatal("the tablet took no snapshot")
