@@ -12,3 +12,21 @@ Both scripts are unchanged, and are expected failures. The second marker covers 
 
 A model reviewer who wrote neither change found both set-ups wrong before and as strict now, and the two seeds that were added to `rareSeeds` stricter. It read the code and ran nothing.
 It noted that the markers weaken CI: the first accepts any lag, and the logged one, from 12,070 to 9,922 blocks against a limit of 1,500, was no near miss. So both are listed as open bugs.
+
+## Two races in the set-up of Go tests
+
+A model reviewer who wrote neither change checked both. Each new test passed 22 of 22 runs beside other load. None ran under the race detector.
+
+**`TestLiveQueryContinuesAcrossARebuildOfTheStore`: the old test was wrong.** It assumed that only `Verify` finds the damage.
+With the store's code of 9a6d341a and 20 scans before `Verify`, the old set-up got `ErrNotReady` in 22 of 22 runs. So the race is older than "Merge the journal's writes under a count that it refutes", which concerns the merge of the journal and not the detection of damage.
+The run in which `Verify` reported OK was not reproduced. A rebuild that had already ended would explain it.
+
+- The new test is as strict for the live query: it fails without the `WaitUntilReady` branch of `WatchIndex`.
+- It no longer requires a problem from `Verify`, and retries after an OK report. Two tests in `damageindex_test.go` still require that. One of them damages a closed index as the old test did, so it may have the same race.
+- A second pass of its loop flips the same byte back, or could damage a rebuilt index and cause a second rebuild. None of 18 logged runs had a second pass.
+- `hasStarted` is deliberate: a rebuild during the first result ends a live query with `ErrNotReady`, as it ends a scan. The comment of `WatchIndex` and `docs/indexes.md` omit that exception.
+
+**`TestWaitsWorkOfflineAfterASnapshot`: the old test showed a real fault, which is a [known issue](../docs/known-issues.md).** After layers, an offline tablet has only a short name of a superseded write, so the wait times out. The test required more than the documents promise, depending on a race.
+
+- The assertions are unchanged, and the new test fails if `waitForBlock` accepts a count alone. About 4,004 small blocks stay below the cut at 4,096.
+- It now covers only snapshots of key ranges. `TestKnownFaultPositionOfAForgottenVersionNeedsAPeer` overwrites its key over 16 times, so it does not isolate the short name. A test that waits for the first layer would.
