@@ -414,7 +414,6 @@ func TestEachDatasetHasItsIndexUntilItIsLeft(t *testing.T) {
 	fleet.waitForErasure("tablet", "north")
 }
 
-// Only the verification reads the damaged table, which has the values under key/.
 // damageOpenIndex is flipMiddleByte for the tables of a running node, whose compactions may remove them.
 func damageOpenIndex(t *testing.T, dataDirectory string) {
 	t.Helper()
