@@ -30,3 +30,8 @@ The run in which `Verify` reported OK was not reproduced. A rebuild that had alr
 
 - The assertions are unchanged, and the new test fails if `waitForBlock` accepts a count alone. About 4,004 small blocks stay below the cut at 4,096.
 - It now covers only snapshots of key ranges. `TestKnownFaultPositionOfAForgottenVersionNeedsAPeer` overwrites its key over 16 times, so it does not isolate the short name. A test that waits for the first layer would.
+
+## `rebuild_discards_state_that_peer_lacks`
+
+The case failed once with 503 `not_ready`, 0.2 s after the reconnection. The relay had the write by then, so the carrier had rightly begun its rebuild, between the case's last poll and its read.
+The case now polls, within the same 100 s, until that rebuild has ended too. Its final reads are unchanged.

@@ -52,7 +52,9 @@ if not os.environ.get("TEST_CONTROL"):
 carrier.get("unrelated")
 log_message("before the reconnect:", carrier.get("order"), describe_node(carrier))
 carrier_link.set_enabled(True)
-poll_until(lambda: has_converged([relay, carrier]), 100)
+# The rebuild starts as soon as the heads are equal, and refuses reads until it has ended.
+rebuild_count = 0 if os.environ.get("TEST_CONTROL") else 1
+poll_until(lambda: carrier.get_counter("index_rebuilds") >= rebuild_count and carrier.get_status()["state"] == "ready" and has_converged([relay, carrier]), 100)
 log_message("after the reconnect:", carrier.get("order"), describe_node(carrier))
 finish_check([f"{node.name} answers {node.get('order')} for the confirmed write, and its health is {node.get_status()['health']['code']!r}"
               for node in (carrier, relay) if node.get("order") != (200, "completed")])
