@@ -35,3 +35,11 @@ The run in which `Verify` reported OK was not reproduced. A rebuild that had alr
 
 The case failed once with 503 `not_ready`, 0.2 s after the reconnection. The relay had the write by then, so the carrier had rightly begun its rebuild, between the case's last poll and its read.
 The case now polls, within the same 100 s, until that rebuild has ended too. Its final reads are unchanged.
+
+A model reviewer who did not write the change found **the old case wrong, and the new one as strict**. `docs/operations.md` documents the 503 during a rebuild, and the relay of the failed run served the write.
+
+- The new case passed 13 of 13 runs. It failed with 404 on both nodes against a build that retires the store at once and carries none of its versions.
+- A carrier that never serves again still fails the final read after the 100 s. That was read from the code, not run.
+- No remaining race was found: `index_rebuilds` rises only with the successor store, which stays `recovering` until it has caught up and restored the retired writes.
+- The case's comment is imprecise: the rebuild starts once a ready relay is connected, whether or not the heads are equal.
+- As before, the case passes if no rebuild starts and both reads succeed, now after 100 s, since it ignores the result of `poll_until`.
