@@ -52,7 +52,7 @@ if not os.environ.get("TEST_CONTROL"):
 carrier.get("unrelated")
 log_message("before the reconnect:", carrier.get("order"), describe_node(carrier))
 carrier_link.set_enabled(True)
-# The rebuild starts as soon as the heads are equal, and refuses reads until it has ended.
+# The rebuild starts once the relay is connected, and refuses reads until it has ended.
 rebuild_count = 0 if os.environ.get("TEST_CONTROL") else 1
 poll_until(lambda: carrier.get_counter("index_rebuilds") >= rebuild_count and carrier.get_status()["state"] == "ready" and has_converged([relay, carrier]), 100)
 log_message("after the reconnect:", carrier.get("order"), describe_node(carrier))
